@@ -11,4 +11,9 @@ and the release was 404.
 
 **Test.** `test_budget_is_not_spent_twice_after_both_sides_are_restored` in `tests/recovery/test_site_backups.py`.
 
-**Cost.** Each later repair reports such a commit too, until its request is sent again, also if it was never published.
+**Regression.** Another tester (a model) saw every repair exit 1 for a partial commit long after the site's lost time. That also kept
+the recovery open, so the reporting site stayed trusted. A vote that follows the site's last lost time now shows that the site never
+committed, and the report no longer keeps the recovery open: `test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release`.
+
+**Cost.** Each later repair reports a commit of the lost time too, also if it was never published, until its request is sent again
+with the same network snapshot. If that is impossible, as after a retirement, every repair exits 1.

@@ -2,14 +2,19 @@
 
 import json
 import shutil
+import threading
+from contextlib import ExitStack
 
 import pytest
 
 from stickystats.cluster.backup import create_backup, restore_backup
 from stickystats.cluster.status import list_nodes
+from stickystats.query.schema import parse_schema
 from stickystats.runtime.net.rpc import RpcError
+from tests.faults.relay import route_through_relays
 from tests.support import ages
 from tests.support.network import run_command, wait_until
+from tests.support.organisations import get_operator, list_approvals
 from tests.support.recovery import start_ages_network
 
 PASSPHRASE = "correct horse battery staple"
@@ -140,3 +145,40 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
     assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
     assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout
+
+    # The recovery has finished, so a new column no longer waits for the reporting site.
+    network.stop_node("site-02-r1")
+    operator = get_operator(network)
+    wait_until(lambda: any(it.state == "disconnected" for it in operator.get_overview().sites))
+    schema_text = f'{ages.SCHEMA_TEXT}[columns.smoker]\ntype = "boolean"\n'
+    operator.extend_schema(parse_schema(schema_text))
+    wait_until(lambda: list_approvals(network.directory / SITE))
+
+
+def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network):
+    for group in (SITE, "coordinator"):
+        back_up_group(network, group)
+    restore_groups(network, SITE, "coordinator")
+    run_site_command(network, "restore")
+    run_site_command(network, "account", "--spent", "epsilon=0")
+    ages.publish_rows(network, SITE, "s1", 10)
+    with ExitStack() as cleanup:
+        gates = {site: threading.Event() for site in network.sites}
+        for site, is_open in gates.items():
+            is_open.set()
+            route_through_relays(network, f"{site}-r1", is_open, cleanup)
+        network.start_all()
+        assert network.request_release([{"kind": "count", "epsilon": "1"}]).status == 200
+        back_up_group(network, "coordinator")
+        gates["site-02"].clear()
+        network.request_release([{"kind": "count", "epsilon": "7"}], wait_s=0)
+        wait_until(lambda: network.get_budget(SITE)["reserved"] == "7")
+        gates[SITE].clear()  # It has voted, and does not get the commit.
+        gates["site-02"].set()
+        wait_until(lambda: network.get_budget("site-02")["charged"] == "8")
+        network.kill_node("coordinator-r1", "site-01-r1")
+        gates[SITE].set()
+        restore_groups(network, "coordinator")
+        result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+        assert result.returncode == 0, result.stdout
+        assert network.get_budget(SITE)["charged"] == "1"

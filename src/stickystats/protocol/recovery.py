@@ -81,6 +81,7 @@ class CommitPage(Message, frozen=True):
     events: Annotated[tuple[AttemptEvent, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
     next_sequence: Number | None
     has_lost_time: bool = False  # The site can have made commits that its audit trail lacks.
+    lost_time_sequence: Number = 0  # Of the last event on this page that records lost time.
 
 
 class ReadVotes(Message, frozen=True, tag=6):

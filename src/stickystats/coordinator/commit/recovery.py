@@ -117,7 +117,7 @@ def _recover_from_site(run: RecoveryRun, site: str) -> Task[None]:
     yield from ReleaseRecovery(run, site, datasets.network_ids).recover_releases()
     yield from _recover_successors(run, site)
     yield from datasets.recover_active_rosters()
-    if not run.problems and may_report_history(run.machine.state, site):
+    if not run.is_incomplete and may_report_history(run.machine.state, site):
         yield from run.submit_command(FinishRecovery(site))
 
 

@@ -57,8 +57,11 @@ class RecoveryRun:
         self.now_ms = now_ms
         self.output: list[tuple[Peer, bytes]] = []
         self.problems: list[str] = []
+        self.is_incomplete = False
 
-    def add_problem(self, problem: str) -> None:
+    def add_problem(self, problem: str, is_incomplete: bool = True) -> None:
+        """`is_incomplete` is False if no later report of a site can solve `problem`."""
+        self.is_incomplete |= is_incomplete
         problem = problem[:MAX_DETAIL_LENGTH]
         if problem not in self.problems and len(self.problems) < MAX_PROBLEMS:
             self.problems.append(problem)

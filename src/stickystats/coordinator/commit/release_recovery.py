@@ -8,7 +8,7 @@ that a site whose own rollback lost the values computes them again, and votes.
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import product
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
@@ -53,6 +53,7 @@ class _LostRelease:
     value_count: int  # Of all sites.
     commits: dict[str, recovery.AttemptEvent]  # By site.
     purpose: str
+    vote_sequences: dict[str, int] = field(default_factory=dict)  # By other site.
 
     def list_restrictions(self) -> tuple[Restriction, ...]:
         return create_restrictions(
@@ -77,7 +78,9 @@ class ReleaseRecovery:
         self._first_payers = FirstPayers(run)
         self._unpublished: set[tuple[bytes, int]] = set()  # Release ids, with attempt numbers.
         self._scanned_sites: set[str] = set()  # Those whose events `_unpublished` has.
-        self._incomplete_sites: set[str] = set()  # Those whose audit trails can lack commits.
+        # By site whose audit trail can lack commits: it lacks none after this sequence.
+        self._lost_time_sequences: dict[str, int] = {}
+        self._uncertain_counts: Counter[str] = Counter()  # By site that can have lost the commit.
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
@@ -99,6 +102,13 @@ class ReleaseRecovery:
         # A count is 0 if a concurrent run has recovered the releases.
         for cause, count in (+self._failure_counts).items():
             self._run.add_problem(f"{count:,} committed releases are not recovered: {cause}")
+        for site, count in self._uncertain_counts.items():
+            self._run.add_problem(
+                f"{count:,} committed releases are not recovered: {site} was rolled back too, and "
+                "has no record of them; any that were published return when their requests are "
+                "sent again",
+                is_incomplete=False,
+            )
 
     def _select_lost_commits(
         self, page: recovery.CommitPage, votes: dict[bytes, int]
@@ -118,11 +128,14 @@ class ReleaseRecovery:
         while cursors:
             queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
             pages = yield from self._run.query_sites(queries, recovery.CommitPage)
-            for page in pages.values():
+            for site, page in pages.items():
                 self._unpublished.update(
                     (it.release_id, it.attempt) for it in page.events if it.is_unpublished
                 )
-            self._incomplete_sites.update(site for site, it in pages.items() if it.has_lost_time)
+                if page.has_lost_time:
+                    self._lost_time_sequences[site] = max(
+                        page.lost_time_sequence, self._lost_time_sequences.get(site, 0)
+                    )
             cursors = {site: it.next_sequence for site, it in pages.items() if it.next_sequence}
         self._scanned_sites.update(sites)
 
@@ -133,17 +146,16 @@ class ReleaseRecovery:
             lost.commits[self._site].attempt,
         ) in self._unpublished
         missing_sites = set(lost.network.record.sites) - lost.commits.keys()
-        return missing_sites <= self._incomplete_sites and not is_aborted
+        return not is_aborted and all(
+            lost.vote_sequences.get(site, 0) <= self._lost_time_sequences.get(site, -1)
+            for site in missing_sites
+        )
 
     def _select_recoverable(self, releases: Iterable[_LostRelease]) -> Iterator[_LostRelease]:
         """Yield those that every site has committed, and count those that a site may have lost."""
         for lost in filter(self._may_be_published, releases):
             if missing_sites := set(lost.network.record.sites) - lost.commits.keys():
-                cause = (
-                    f"{min(missing_sites)} was rolled back too, and has no record of them; "
-                    "any that were published return when their requests are sent again"
-                )
-                self._failure_counts[cause] += 1
+                self._uncertain_counts[min(missing_sites)] += 1
             else:
                 yield lost
 
@@ -312,6 +324,10 @@ class ReleaseRecovery:
                             missing_ids[site].remove(event.release_id)
                         releases[event.release_id].commits[site] = event
                         self._search_starts.setdefault(site, event.sequence)
+                    elif (lost := releases.get(event.release_id)) and (
+                        event.attempt == lost.commits[self._site].attempt
+                    ):
+                        lost.vote_sequences[site] = event.sequence
                 cursors[site] = page.next_sequence or 0
                 if page.next_sequence is None:
                     is_finished = site in wrapped_sites or not starts[site]

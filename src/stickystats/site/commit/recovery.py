@@ -25,7 +25,12 @@ from stickystats.protocol.seal import SiteValues
 from stickystats.query.identity import get_draw_ids, get_network_snapshot_id, get_release_id
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
-from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
+from stickystats.site.state.audit import (
+    LOST_TIME_KIND,
+    UNPUBLISHED_KIND,
+    AuditEvent,
+    decode_audit_event,
+)
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.rosters import find_roster
 
@@ -101,12 +106,17 @@ class HistoryReader:
 
     def _list_commits(self, start_sequence: int) -> recovery.CommitPage:
         events: list[recovery.AttemptEvent] = []
-        size_bytes = 0
+        size_bytes = lost_time_sequence = 0
+        has_lost_time = self._machine.state.has_lost_time
         for index, (sequence, _, encoded) in enumerate(self._machine.audit.scan(start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
-                return recovery.CommitPage(tuple(events), sequence)
+                return recovery.CommitPage(
+                    tuple(events), sequence, has_lost_time, lost_time_sequence
+                )
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
+            if event.kind == LOST_TIME_KIND:
+                lost_time_sequence = sequence
             is_commit = event.kind in ("commit", RESTORED_KIND)
             if (is_commit or event.kind in ("prepare", UNPUBLISHED_KIND)) and event.release_id:
                 events.append(
@@ -121,7 +131,7 @@ class HistoryReader:
                         restricted_ids=event.restricted_ids,
                     )
                 )
-        return recovery.CommitPage(tuple(events), None, self._machine.state.has_lost_time)
+        return recovery.CommitPage(tuple(events), None, has_lost_time, lost_time_sequence)
 
     def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
         requests, size_bytes = [], 0

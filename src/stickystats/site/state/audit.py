@@ -16,6 +16,7 @@ from stickystats.site.state.model import SiteState
 AUDIT_PREFIX = b"a"
 HASH_SIZE_BYTES = 32
 UNPUBLISHED_KIND = "unpublished"  # Follows the commit of an attempt that has no document.
+LOST_TIME_KIND = "time_unaccounted"
 
 
 class AuditEvent(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -11,7 +11,7 @@ from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView, encode
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state import commands
-from stickystats.site.state.audit import AuditEvent, AuditTrail
+from stickystats.site.state.audit import LOST_TIME_KIND, AuditEvent, AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
@@ -102,7 +102,7 @@ class Restoration:
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
                 detail = "the coordinator was rolled back too"
-                self._audit.append(AuditEvent("time_unaccounted", state.time_ms, name, detail))
+                self._audit.append(AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail))
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 self._set_policy(name, policy)
