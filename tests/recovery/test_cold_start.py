@@ -8,6 +8,7 @@ import pytest
 from stickystats.cluster import processes
 from stickystats.cluster.backup import create_backup
 from stickystats.cluster.status import list_nodes
+from stickystats.runtime.net.rpc import RpcError
 from tests.recovery.test_backup import PASSPHRASE, restore_group
 from tests.recovery.test_lost_releases import change_roster
 from tests.support import ages
@@ -103,7 +104,6 @@ def test_reboot_needs_no_report_of_a_site_that_is_in_no_roster(network):
     assert request_count(network).status == 200
 
 
-@XFAIL
 def test_site_asks_if_it_refuses_an_attempt_that_the_lost_time_published(network):
     network.stop_node("site-01-r1")
     disks = {"site-01-r1": network.save_disk("site-01-r1")}
@@ -111,6 +111,7 @@ def test_site_asks_if_it_refuses_an_attempt_that_the_lost_time_published(network
     disks |= save_group(network, "coordinator")
     network.start_all()
     wait_until(lambda: network.get_release(release_id).status == 200)
+    budget = network.get_budget("site-01")
     network.kill_node(*disks)
     ages.write_rows(network.sources["site-01"], 11)
     for name, disk in disks.items():
@@ -118,8 +119,16 @@ def test_site_asks_if_it_refuses_an_attempt_that_the_lost_time_published(network
         network.restore_disk(name, disk)
     network.start_all()
     wait_until(lambda: network.get_release(release_id).status != 202)
+    site = network.directory / "site-01"
+    wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)
+    with pytest.raises(RpcError, match="run `site account` first"):
+        ages.publish_rows(network, "site-01", "s2", 11)
+    spent = f"{budget['unit']}={budget['charged']}"
+    run_command("site", "account", site, "--dataset", "people", "--spent", spent)
     ages.publish_rows(network, "site-01", "s2", 11)
-    assert b"must account for the lost time" in request_count(network).body
+    assert request_count(network).status == 200
+    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    assert result.returncode == 1 and "1 committed releases are not recovered" in result.stdout
 
 
 def test_reboot_of_every_machine_needs_no_command(network):

@@ -3,6 +3,8 @@
 from copy import deepcopy
 from random import Random
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
@@ -145,6 +147,12 @@ class ObservedCoordinator(Coordinator):
         super().apply(command)
         if self.serves_reads:
             serve_reads(self.machine)
+
+    def _check_site(self, link, status, size_bytes):
+        """A cheating coordinator knows that no log entry precedes its own conflicting commits."""
+        numbers = set().union(*(model.conflicted_numbers for model in self.models.values()))
+        committed = tuple(number for number in status.committed_attempts if number not in numbers)
+        return super()._check_site(link, replace(status, committed_attempts=committed), size_bytes)
 
     def on_closed(self, request):
         super().on_closed(request)

@@ -339,6 +339,9 @@ class Status(Message, frozen=True, tag=2):
     is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
     confirmed_event_number: Number = 0  # The latest that any coordinator has acknowledged.
     ledger_sequence: Number = 0  # Of the position at which `charged` was read.
+    # Only during the coordinator's cold start. They can show that it lost an attempt's outcome.
+    committed_attempts: tuple[Number, ...] = ()
+    floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

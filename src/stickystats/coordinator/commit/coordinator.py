@@ -30,7 +30,11 @@ from stickystats.coordinator.commit.withheld_schemas import (
     omit_withheld_schemas,
 )
 from stickystats.coordinator.state import commands, numbering, settlement
-from stickystats.coordinator.state.cold_start import get_cold_start_id, is_site_unchecked
+from stickystats.coordinator.state.cold_start import (
+    get_cold_start_id,
+    has_lost_progress,
+    is_site_unchecked,
+)
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
@@ -401,7 +405,7 @@ class Coordinator:
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
         # A rollback that is already recorded explains the events that an outdated view lacks.
         event_number = 0 if link.name in state.outdated_sites else status.confirmed_event_number
-        report = (status.last_attempt, lost_ids, event_number)
+        report = (status.last_attempt, lost_ids, event_number, has_lost_progress(state, status))
         self._propose(commands.CheckSite(status.cold_start_id, link.name, *report))
         return True
 

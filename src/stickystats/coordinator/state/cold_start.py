@@ -23,6 +23,7 @@ from stickystats.coordinator.state.model import (
     Requester,
 )
 from stickystats.coordinator.state.rollback import record_lost_attempt
+from stickystats.protocol.messages import Status
 from stickystats.protocol.roster import Roster
 
 COLD_START_MESSAGE = (
@@ -100,13 +101,30 @@ def get_cold_start_id(state: CoordinatorState) -> bytes:
     return b"" if state.cold_start is None else state.cold_start.cold_start_id
 
 
+def has_lost_progress(state: CoordinatorState, status: Status) -> bool:
+    """Return whether `status` shows that lost entries advanced an attempt that is open in `state`.
+
+    A leader applies an attempt's `RecordVotes` before it sends a commit, and closes the attempt
+    before it sends a higher floor. So `state` must be the leader's, and no older than `status`.
+    """
+    committed_attempts = set(status.committed_attempts)
+    return any(
+        request.attempt < status.floors.get(request.dataset, 0)
+        or (
+            request.attempt in committed_attempts and request.attempt not in request.vote_signatures
+        )
+        for request in state.requests.values()
+        if request.attempt > state.last_unrecorded_attempt
+    )
+
+
 def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     if entry.cold_start_id != get_cold_start_id(state) or not is_site_unchecked(state, entry.site):
         return
     cold_start = state.cold_start
     assert cold_start is not None
     cold_start.unchecked_sites.remove(entry.site)
-    has_lost_attempt = any(
+    has_lost_attempt = entry.has_lost_progress or any(
         low < entry.last_attempt < high for low, high in cold_start.skipped_ranges
     )
     has_lost_event = entry.confirmed_event_number > state.sites[entry.site].event_number

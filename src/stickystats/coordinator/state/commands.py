@@ -447,6 +447,7 @@ class CheckSite(Message, frozen=True, tag=51):
     last_attempt: int
     lost_revocation_ids: tuple[bytes, ...]
     confirmed_event_number: int = 0
+    has_lost_progress: bool = False  # The leader's result of `cold_start.has_lost_progress`.
 
 
 class ConfirmView(Message, frozen=True, tag=58):

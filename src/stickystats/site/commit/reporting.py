@@ -63,6 +63,8 @@ class Reporter:
         )
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
         last_attempt = max((item.get_last_attempt() for item in state.datasets.values()), default=0)
+        is_cold_start = acknowledgement is not None and acknowledgement.cold_start_id
+        reported_datasets = state.datasets if is_cold_start else {}
         return Status(
             self._term,
             machine.is_serving,
@@ -84,6 +86,13 @@ class Reporter:
                 name for name, item in state.datasets.items() if item.drifted_hosts
             ),
             needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
+            committed_attempts=tuple(
+                number
+                for dataset in reported_datasets.values()
+                for number, attempt in dataset.attempts.items()
+                if attempt.state == "committed"
+            ),
+            floors={name: dataset.floor for name, dataset in reported_datasets.items()},
         )
 
     def receive(
