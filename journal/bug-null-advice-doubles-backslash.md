@@ -10,5 +10,5 @@
 
 **Test.** `test_recommended_option_for_a_backslash_works_in_a_shell` in `tests/store/test_sql_null_markers.py`.
 
-**Open.** A query is also asked for `--null` where the marker cannot change its result, as in `coalesce(v, '') LIKE 'E11%'`,
+**Open.** A query is also asked for `--null` where the marker cannot change its result, as in `coalesce(v, '') LIKE 'sep%'`,
 or in two columns of one side of a join. The option gives the right rows. That file has an expected failure. No fix was tried.

@@ -12,4 +12,4 @@ limit. With the recommended `WHERE name IS DISTINCT FROM 'Total cholesterol'`, 0
 **Test.** `test_recommended_exclusion_keeps_the_selected_value` in `tests/store/test_sql_open_issues.py`.
 
 **Open.** The refusal itself, since `count(*)` beside `FILTER (name = 'Total score')` has the same form. Ordering `BOS-01`
-and `NYC-02`, which have the format of months, is also refused. Both have an expected failure in that file. No fix was tried.
+and `NYC-01`, which have the format of months, is also refused. Both have an expected failure in that file. No fix was tried.

@@ -13,4 +13,9 @@ and every prefix is three or more digits or a code with a letter. Beyond 3 chara
 
 **Test.** `tests/store/test_sql_exports.py`.
 
-**Limit.** As in an equality, `389` for `0389` is noticed only if another code of the column is left with two digits.
+**Regression.** A second tester (a model) found that `'410'` to `'414'` then counted `4111`, which a spreadsheet makes of
+the infection `04111`: 100 patients instead of 50. Now each file with numeric codes must have one that starts with a zero.
+A small file without such a code needs `as_text`.
+
+**Open.** One file in which only some codes lost their zero still loads, as it does for `=` and `LIKE`. `4111` and `04111`
+are both common codes, so their presence proves nothing. That test file has an expected failure.

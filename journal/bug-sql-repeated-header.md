@@ -11,3 +11,7 @@ merged rows that differ only in those columns. An alias list such as `AS t(a, b,
 that header by its name, by a pattern or in a natural join is still refused.
 
 **Test.** `tests/store/test_sql_exports.py`.
+
+**Regressions.** A second tester (a model) found two ways in which `DISTINCT *` then kept duplicates, for 50 of 50 patients.
+In files with another order of forms, one number denoted different columns; that and `UNION BY NAME` are now refused.
+`--null 'Complete?=Unverified'` was compared with the numbered name and ignored; it now applies to each such column.

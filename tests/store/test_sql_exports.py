@@ -9,19 +9,22 @@ SCHEMA = create_schema('type = "integer", min = 0, max = 1000, nullable = true')
 JOIN_QUERY = "SELECT id, count(ward) AS x FROM p LEFT JOIN t ON p.subject = {} GROUP BY id"
 RANGE_QUERY = "SELECT id, ({})::INT AS x FROM t"
 DISTINCT_QUERY = "SELECT id, count(*) AS x FROM (SELECT DISTINCT * FROM t) {} GROUP BY id"
+UNION_QUERY = DISTINCT_QUERY.replace("FROM t) {}", "FROM (FROM a UNION ALL BY NAME FROM b))")
 REDCAP_HEADER = "id,Complete?,dose,Complete?\n"
 REDCAP_EXPORT = REDCAP_HEADER + "1,Complete,5,Complete\n" * 2 + "1,Complete,5,Incomplete\n"
 
 
 @pytest.fixture
 def load_query(tmp_path):
-    def load_tables(sql, **tables):
+    def load_tables(sql, null_tokens=(), **tables):
         directory = tmp_path / "export"
         directory.mkdir(exist_ok=True)
         for name, content in tables.items():
+            (directory / name).parent.mkdir(exist_ok=True)
             write_csv(directory, content, f"{name}.csv")
         (tmp_path / "query.sql").write_text(sql)
-        return read_values(directory, SCHEMA, LoadOptions(sql_file=tmp_path / "query.sql"))
+        options = LoadOptions(sql_file=tmp_path / "query.sql", null_tokens=null_tokens)
+        return read_values(directory, SCHEMA, options)
 
     return load_tables
 
@@ -82,7 +85,7 @@ def test_direct_load_refuses_a_key_that_is_repeated_as_python_bytes(tmp_path):
     [
         ["49121", "5059", "4019", "0389", "506"],
         ["491.21", "505", "V58.61", "E849.0", "038.9"],
-        ["49121", "496", "J449", "M1A00X0", "Z3A10"],
+        ["49121", "496", "J449", "M1A00X0", "042"],
     ],
 )
 def test_range_of_code_prefixes_loads(load_query, prefix, codes):
@@ -92,27 +95,44 @@ def test_range_of_code_prefixes_loads(load_query, prefix, codes):
 
 def test_range_of_subcategories_loads_beside_lettered_codes(load_query):
     sql = RANGE_QUERY.format("substr(v, 1, 4) BETWEEN '4254' AND '4259'")
-    codes = ["42541", "4259", "4253", "486", "V5861", "I426"]
+    codes = ["42541", "4259", "4253", "486", "V5861", "0389"]
     assert load_query(sql, t=format_table("id,v", codes)) == [1, 1, 0, 0, 0, 0]
 
 
 @pytest.mark.parametrize(
     ("condition", "values"),
     [
-        ("left(v, 3) BETWEEN '490' AND '505'", ["49121", "50"]),
-        ("left(v, 3) BETWEEN '490' AND '505'", ["491.21", "50.1"]),
-        ("left(v, 3) BETWEEN '42' AND '505'", ["49121"]),
-        ("left(v, 3) >= '490'", ["49121", "pending"]),
-        ("left(v, 4) BETWEEN '4254' AND '4259'", ["425.4", "V5861"]),
-        ("left(v, 4) >= '1000'", ["950", "12000"]),
-        ("left(v, 4) >= '2024'", ["15032024", "25032023"]),
+        ("left(v, 3) BETWEEN '490' AND '505'", ["49121", "50", "042"]),
+        ("left(v, 3) BETWEEN '490' AND '505'", ["491.21", "50.1", "042"]),
+        ("left(v, 3) BETWEEN '42' AND '505'", ["49121", "042"]),
+        ("left(v, 3) >= '490'", ["49121", "pending", "042"]),
+        ("left(v, 4) BETWEEN '4254' AND '4259'", ["425.4", "V5861", "042"]),
+        ("left(v, 4) >= '1000'", ["950", "12000", "042"]),
+        ("left(v, 4) >= '2024'", ["15032024", "05032023"]),
         ("left(v, 4) >= '2024'", ["03152024", "12252023"]),
-        ("left(v, 4) >= '2024'", ["240315", "231225"]),
+        ("left(v, 4) >= '2024'", ["240315", "091225"]),
     ],
 )
 def test_range_of_prefixes_in_another_format_is_refused(load_query, condition, values):
     with pytest.raises(LoadError, match="compares or sorts"):
         load_query(RANGE_QUERY.format(condition), t=format_table("id,v", values))
+
+
+@pytest.mark.parametrize("other_codes", [["V5861"], ["0389"]])
+def test_range_over_a_file_without_leading_zeros_is_refused(load_query, other_codes):
+    """`4111` may be the infection 041.11, or the heart disease 411.1."""
+    sql = RANGE_QUERY.format("left(v, 3) BETWEEN '410' AND '414'")
+    tables = {"t/1": "id,v\n8,4111\n9,41401\n", "t/2": format_table("id,v", other_codes)}
+    with pytest.raises(LoadError, match=r"compares or sorts.*as_text\(v\)"):
+        load_query(sql, **tables)
+    assert sum(load_query(sql.replace("(v,", "(as_text(v),"), **tables)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one zero is taken as proof")
+def test_range_over_a_file_that_lost_only_some_leading_zeros_is_refused(load_query):
+    sql = RANGE_QUERY.format("left(v, 3) BETWEEN '410' AND '414'")
+    with pytest.raises(LoadError):
+        load_query(sql, t=format_table("id,v", ["04111", "4111", "0389", "389"]))
 
 
 def test_distinct_rows_include_each_column_of_a_repeated_header(load_query):
@@ -136,3 +156,23 @@ def test_selecting_a_repeated_header_is_refused(load_query, condition):
 def test_unread_part_with_a_repeated_header_is_refused(load_query):
     with pytest.raises(LoadError, match="looks like a part"):
         load_query(DISTINCT_QUERY.format(""), t=REDCAP_EXPORT, late=REDCAP_HEADER + "2,a,5,b\n")
+
+
+@pytest.mark.parametrize(
+    ("sql", "names"),
+    [
+        (DISTINCT_QUERY.format(""), ("t/1", "t/2")),
+        (UNION_QUERY, ("a", "b")),
+    ],
+)
+def test_repeated_header_is_not_matched_across_column_orders(load_query, sql, names):
+    contents = ["id,p,Done?,q,Done?\n1,4,Yes,5,No\n", "id,q,Done?,p,Done?\n1,5,No,4,Yes\n"]
+    with pytest.raises(LoadError, match="appears more than once"):
+        load_query(sql, **dict(zip(names, contents, strict=True)))
+
+
+@pytest.mark.parametrize("token", ["Unverified", "-99", "01/02/1900"])
+def test_null_option_applies_to_each_column_of_a_repeated_header(load_query, token):
+    tables = {"t/1": REDCAP_HEADER + "1,,5,\n", "t/2": REDCAP_HEADER + f"1,{token},5,{token}\n"}
+    assert load_query(DISTINCT_QUERY.format(""), **tables) == [2]
+    assert load_query(DISTINCT_QUERY.format(""), (f"Complete?={token}",), **tables) == [1]

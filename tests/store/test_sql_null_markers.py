@@ -5,6 +5,7 @@ import shlex
 
 import pytest
 
+from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.store.options import LoadError
 from tests.store import test_sql_misreads
 from tests.store.test_sql_misreads import create_table
@@ -25,6 +26,11 @@ FLAG_QUERY = "SELECT id, coalesce({}, false)::INT AS x FROM t"
         "v <> ''",
         "coalesce(v, 'alive') <> 'alive'",
         "count(v) OVER (PARTITION BY id) = 1",
+        "nullif(v, '') IS NOT NULL",
+        "coalesce(nullif(trim(v), ''), 'alive') <> 'alive'",
+        "list_count([nullif(v, '')]) = 1",
+        "coalesce(v, '') LIKE '_%'",
+        "coalesce(v, 'alive', '') NOT LIKE 'a%'",
     ],
 )
 def test_undeclared_marker_is_not_present(load_query, condition, value, marker):
@@ -48,6 +54,11 @@ def test_undeclared_marker_is_not_present(load_query, condition, value, marker):
         ("replace(v, 'NULL', '') <> ''", ["sepsis", "NULL"]),
         ("try_cast(v AS DATE) IS NOT NULL", ["2023-05-01", "NULL"]),
         ("v = 'sepsis'", ["sepsis", "NULL"]),
+        ("try_cast(nullif(v, '') AS INT) > 5", ["7", "NULL", ""]),
+        ("try_cast(nullif(trim(v), '') AS DATE) IS NOT NULL", ["2023-05-01", "NULL"]),
+        ("coalesce(v, '') LIKE 'E11%'", ["E11.9", "NULL", ""]),
+        ("coalesce(v, '') IN ('E11.9', 'I10')", ["E11.9", "NULL", ""]),
+        ("coalesce(v, 'x') = '1-2'", ["1-2", "None", "3-4"]),
     ],
 )
 def test_value_or_handled_marker_needs_no_option(load_query, condition, values):
@@ -83,3 +94,39 @@ def test_marker_in_two_columns_of_one_side_of_a_join_needs_no_option(load_query)
     sql = "SELECT id, count(code) AS x FROM t LEFT JOIN d ON code IN (dx1, dx2) GROUP BY id"
     files = {"t.csv": "id,dx1,dx2\n1,I10,NULL\n2,NULL,NULL\n", "d.csv": "code,v\nI10,1\n"}
     assert load_query(sql, files) == [10, 0]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "coalesce(v, 'I10') = 'I10'",
+        "coalesce(v, '') IN ('', 'I10')",
+        "coalesce(v, 'I' || id) LIKE 'I1%'",
+        "coalesce(v, 'I10', '') LIKE 'I1%'",
+        "coalesce(nullif(v || v, ''), 'alive') = 'alive'",
+    ],
+)
+def test_marker_that_hides_a_matching_default_is_refused(load_query, condition):
+    with pytest.raises(LoadError, match="count as present"):
+        load_query(FLAG_QUERY.format(condition), create_table(["sepsis", "NULL"]))
+
+
+def test_column_with_the_name_of_a_function_is_no_call(load_query):
+    sql = "CREATE TABLE u (id TEXT, starts_with TEXT); INSERT INTO u FROM t; "
+    assert load_query(sql + "SELECT id, 1 AS x FROM u", create_table(["a"])) == [10]
+
+
+def test_no_marker_matches_a_constant_with_a_nonzero_digit():
+    assert not re.search("[1-9]", "".join(COMMON_NULL_TOKENS))
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="only a digit excludes every marker")
+def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
+    sql = FLAG_QUERY.format("coalesce(v, '') LIKE 'sep%'")
+    assert load_query(sql, create_table(["sepsis", "NULL"])) == [10, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="R writes NA for a missing value")
+def test_sodium_in_upper_case_needs_no_option(load_query):
+    sql = FLAG_QUERY.format("v IS NOT NULL")
+    assert load_query(sql, create_table(["NA", "K", "CL"])) == [10, 10, 10]

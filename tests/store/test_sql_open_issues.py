@@ -377,7 +377,29 @@ def test_selected_phrase_can_be_counted_with_the_other_rows(tmp_path):
     assert load_query(tmp_path, sql, LIPID_FILES, ()) == [213]
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="they have the format of `sty-24`")
+MAXIMUM_QUERY = FLAG_QUERY.format("v = (SELECT max(v) FROM t)")
+
+
 def test_site_codes_can_be_ordered(tmp_path):
-    sql = FLAG_QUERY.format("v = (SELECT max(v) FROM t)")
-    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,NYC-02\n2,BOS-01\n"}, ()) == [1, 0]
+    files = {"t.csv": "id,v\n1,NYC-02\n2,BOS-01\n3,BOS-03\n4,BOS-01\n"}
+    assert load_query(tmp_path, MAXIMUM_QUERY, files, ()) == [1, 0, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="they have the format of `STY-01`")
+def test_codes_that_are_numbered_per_site_can_be_ordered(tmp_path):
+    files = {"t.csv": "id,v\n1,NYC-01\n2,BOS-01\n3,BOS-02\n"}
+    assert load_query(tmp_path, MAXIMUM_QUERY, files, ()) == [1, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "months", ["STY-01 LUT-01", "STY-23 LUT-24", "STY-01 LUT-85", "JAN-01 FEB-02", "OKT-01 DEZ-02"]
+)
+def test_months_in_the_format_of_site_codes_are_not_ordered(tmp_path, months):
+    files = {"t.csv": "id,v\n1,{}\n2,{}\n".format(*months.split())}
+    with pytest.raises(LoadError, match="compares or sorts"):
+        load_query(tmp_path, MAXIMUM_QUERY, files, ())
+
+
+def test_replaced_missing_value_code_is_no_spelling_of_a_number(tmp_path):
+    sql = FLAG_QUERY.format("replace(v, '8888', '') <> ''")
+    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,88.88\n2,8888\n"}, ()) == [1, 0]

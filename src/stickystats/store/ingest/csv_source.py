@@ -66,15 +66,16 @@ class CsvSource(Source):
             for index, name in enumerate(names)
         ]
 
+    def get_column_index(self, name: str) -> int:
+        """`name` is one of `column_names` or of `numbered_names`."""
+        return (self.column_names if name in self.column_names else self.numbered_names).index(name)
+
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         """A name may also be one of `numbered_names`."""
-        indexes = [
-            (self.column_names if name in self.column_names else self.numbered_names).index(name)
-            for name in column_names
-        ]
+        indexes = list(map(self.get_column_index, column_names))
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated

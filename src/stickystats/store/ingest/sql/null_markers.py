@@ -33,7 +33,7 @@ class MarkerChecker:
         self._uses: list[TextUse] = []
 
     def record_use(self, use: TextUse) -> None:
-        is_comparison = use.kind == "equality" and use.is_comparison
+        is_comparison = use.kind == "equality" and use.is_comparison and not use.ignores_markers
         if use.kind == "presence" or (is_comparison and (not use.literals or "" in use.literals)):
             self._uses.append(use)
 

@@ -4,6 +4,7 @@ DuckDB opens only the copies, so it never guesses a type, a date format or an en
 """
 
 import glob
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import map_in_order
 
 PART_COLUMN = "#"  # The index of a row's file in its view. A column's name has a letter or digit.
+_MATCH_BY_NAME = re.compile(r"(?i)\bby\s+name\b")  # Of UNION and INSERT.
 
 
 @dataclass
@@ -160,7 +162,7 @@ class Stager:
         names: dict[str, str] = {}  # By their lower case.
         name_sets = []
         for source in sources:
-            headers_by_name = self._name_columns(self._list_headers(view_name, source))
+            headers_by_name = self._name_columns(self._list_headers(view_name, source, sources))
             name_sets.append(set(map(str.lower, headers_by_name)))
             for name, headers in headers_by_name.items():
                 name = names.setdefault(name.lower(), name)
@@ -195,7 +197,10 @@ class Stager:
 
     def _create_cleaner(self, source: Source, header: str) -> ColumnCleaner:
         name, schema = fold_name(header), self._schema
-        tokens = get_null_tokens(self._options, header, schema)
+        file_header = header
+        if isinstance(source, CsvSource):  # A `--null` option has no number after the header.
+            file_header = source.column_names[source.get_column_index(header)]
+        tokens = get_null_tokens(self._options, file_header, schema)
         column = self._columns.get(name)
         if schema and schema.has_column(header):
             column = schema.get_column(header)
@@ -203,14 +208,18 @@ class Stager:
             source, header, column, tokens, schema, self._options, self._field_names
         )
 
-    def _list_headers(self, view_name: str, source: Source) -> list[str]:
+    def _list_headers(self, view_name: str, source: Source, sources: Sequence[Source]) -> list[str]:
         """Number a repeated header if the query uses it only by index or within a whole row."""
         headers, query = source.column_names, self._query
         if not isinstance(source, CsvSource) or view_name.lower() not in query.positional_names:
             return headers
-        if query.column_patterns or "natural" in query.names:  # These also select by name.
+        if query.column_patterns or "natural" in query.names or _MATCH_BY_NAME.search(query.sql):
+            return headers  # These also select by name.
+        if source.numbered_names == headers:
             return headers
-        folded_names = set(map(fold_name, headers))
+        folded_names = list(map(fold_name, headers))
+        if any(list(map(fold_name, it.column_names)) != folded_names for it in sources):
+            return headers  # One number could denote different columns in two files.
         return [
             header if fold_name(header) in self._used_names or fold_name(it) in folded_names else it
             for header, it in zip(headers, source.numbered_names, strict=True)

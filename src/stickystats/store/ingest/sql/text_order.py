@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 
 from stickystats.store.ingest import spelling
+from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.origins import (
     Computed,
@@ -43,7 +44,8 @@ _AMOUNT_OR_MONTH = (
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
 # with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
 # has no number to compare with that of `M10`, but only a subcategory shows that it is a code.
-# If every text is one of 2 to 12 words before two digits, they may be months of any language.
+# If every text is one of 2 to 12 words before two digits, they may be months of any language,
+# unless the digits number the texts consecutively from 01, as in `BOS-01` and `NYC-02`.
 _UNORDERED_NAME_QUERY = r"""
     WITH names AS (
         SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
@@ -63,6 +65,8 @@ _UNORDERED_NAME_QUERY = r"""
         OR regexp_matches(value, $calendar_text)
         OR regexp_matches(value, $amount_or_month)
         OR min(word) OVER () <> '' AND (SELECT count(DISTINCT word) FROM names) BETWEEN 2 AND 12
+            AND (SELECT list_sort(list(try_cast(right(value, 2) AS BIGINT)))
+                     <> range(1, count(*) + 1) FROM names)
         OR padded < lag(padded) OVER (ORDER BY value)
             AND NOT (bool_and(regexp_full_match(value, $icd_10_code)) OVER ()
                      AND bool_or(contains(value, '.')) OVER ())
@@ -142,7 +146,19 @@ def _is_code_range(facts: InputFacts, use: TextUse, columns: list[InputColumn]) 
         and not any(has_dates(facts.get_examples(it.remove_steps())) for it in columns)
         and not facts.query_texts(f"FROM texts WHERE value NOT SIMILAR TO '{pattern}'", columns)
         and (length == 3 or facts.has_match(columns, "regexp_full_match", _LETTERED_CODE))
+        and all(_has_leading_zeros(facts, it) for it in columns)
     )
+
+
+def _has_leading_zeros(facts: InputFacts, column: InputColumn) -> bool:
+    """Return whether each file with numeric codes has one that starts with a zero.
+
+    A spreadsheet turns ICD-9's `04111` into `4111`, which is another valid code.
+    """
+    has_zero: defaultdict[Source, bool] = defaultdict(bool)
+    for source, (texts, _) in facts.iterate_texts(column, r"^\d"):
+        has_zero[source] |= any(it.startswith("0") for it in texts.to_pylist())
+    return all(has_zero.values())
 
 
 def _format_other_spellings(code: str) -> str:

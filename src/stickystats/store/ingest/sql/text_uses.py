@@ -74,11 +74,12 @@ _PERIOD_START_INDEXES = {
     "COMPARE_GREATERTHAN": 0,
 }
 _MATCHING_NODES = ("COMPARE_EQUAL", "COMPARE_IN", "COMPARE_NOT_DISTINCT_FROM")
+_CONSTANT_TEST = re.compile(r"COMPARE_(EQUAL|NOTEQUAL|IN|NOT_IN)|!?~~\*?|starts_with")
 _NULL_TESTS = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
-# `E11` or `250.0`, but not the missing-value code `9999`.
-_CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|(?!999)[1-9]\d\d(\\?\.\??)?\d)")
+# `E11` or `250.0`, but not the missing-value codes `9999` and `8888`.
+_CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|(?!999|8888)[1-9]\d\d(\\?\.\??)?\d)")
 _ROW_SENSITIVE_AGGREGATE = re.compile(r"f?sum|count(_star)?|f?avg|mean|median")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
@@ -104,6 +105,7 @@ class TextUse:
     has_period_start: bool = False  # The comparison is `operand >= constant`, or its negation.
     function: str = ""  # For "pattern" and "other".
     is_partial: bool = False  # It is within an aggregate, and another one counts every row.
+    ignores_markers: bool = False  # It is the comparison in `try_cast(nullif(x, '') AS INT)`.
 
 
 class PlanTracer:
@@ -273,6 +275,8 @@ class PlanTracer:
             return self._derive_origins(node, [], self._trace_conjunction(node, inputs))
         for comparison in _list_excluding_tests(node):
             comparison["excludes_matches"] = True
+        if child := _find_marker_independent_child(node):
+            child["ignores_markers"] = True
         operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
@@ -370,7 +374,9 @@ class PlanTracer:
                 literals = frozenset(it for it in origins if isinstance(it, str)) - variables
                 self._uses.append(TextUse("constant", variables, literals=literals))
             use_kind = "order" if _ORDERING_NODE.fullmatch(kind) else "equality"
-            self._add_comparison(use_kind, operands, _PERIOD_START_INDEXES.get(kind))
+            self._add_comparison(
+                use_kind, operands, _PERIOD_START_INDEXES.get(kind), "ignores_markers" in node
+            )
         elif _ORDERING_FUNCTION.fullmatch(function) or _ORDERING_NODE.fullmatch(kind):
             self._uses.append(TextUse("order", origins))
         elif is_distinct or _GROUPING_FUNCTION.fullmatch(function):
@@ -407,7 +413,7 @@ class PlanTracer:
     def _add_presence_tests(self, node: Node, operands: list[Origins]) -> None:
         """Record each text operand for which the result of `node` depends on whether it is NULL."""
         kind = node.get("type")
-        if kind == "OPERATOR_COALESCE":
+        if kind == "OPERATOR_COALESCE" and "ignores_markers" not in node:
             operands = [Origins() if is_computed(it) else it for it in operands[:-1]]
         elif kind not in _NULL_TESTS and get_function_name(node) != "count":
             return
@@ -430,7 +436,11 @@ class PlanTracer:
             self._add_comparison("equality", [operands[0], Origins(exact)])
 
     def _add_comparison(
-        self, kind: str, operands: list[Origins], start_index: int | None = None
+        self,
+        kind: str,
+        operands: list[Origins],
+        start_index: int | None = None,
+        ignores_markers: bool = False,
     ) -> None:
         if Origins([Computed.DECLARED_TEXT]) in operands:
             return
@@ -441,7 +451,8 @@ class PlanTracer:
             origins |= {Computed.TEXT}
         literals = literals if len(variables) == 1 else frozenset()
         has_period_start = start_index is not None and operands[start_index] not in variables
-        self._uses.append(TextUse(kind, origins, None, True, literals, has_period_start))
+        use = TextUse(kind, origins, None, True, literals, has_period_start)
+        self._uses.append(replace(use, ignores_markers=ignores_markers))
 
 
 class DependencyTracer(PlanTracer):
@@ -496,6 +507,33 @@ def _list_excluding_tests(node: Node) -> list[Node]:
             ):
                 tests.append(test)
     return tests
+
+
+def _find_marker_independent_child(node: Node) -> Node | None:
+    """Return a test for missing text below `node` that need not recognise a marker such as `NA`.
+
+    `try_cast(nullif(x, '') AS INT)` converts a marker as `try_cast(x AS INT)` does.
+    In `coalesce(x, '') LIKE 'E11%'`, neither the default nor any marker has a digit from 1 to 9.
+    """
+    if node.get("type") == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(get_type(node)["id"]):
+        case = next(iterate_operands(node))
+        checks = case.get("case_checks", ())
+        if len(checks) != 1 or checks[0]["when_expr"]["type"] != "COMPARE_EQUAL":
+            return None
+        test: Node = checks[0]["when_expr"]
+        operand, constant = iterate_operands(test)
+        is_nullif = _is_null(checks[0]["then_expr"]) and operand == case["else_expr"]
+        return test if is_nullif and get_constant(constant) == "" else None
+    if not any(map(_CONSTANT_TEST.fullmatch, (get_function_name(node), str(node.get("type"))))):
+        return None
+    operand, *others = list(iterate_operands(node)) or [{}]  # A column's definition has a name too.
+    if operand.get("type") != "OPERATOR_COALESCE" or len(operand["children"]) != 2:
+        return None
+    has_digits = [
+        bool(re.search("[1-9]", it)) if isinstance(it, str) else None
+        for it in map(get_constant, [operand["children"][1], *others])
+    ]
+    return operand if has_digits[0] is False and all(has_digits[1:]) else None
 
 
 def _list_nulled_dates(node: Node) -> list[str]:
