@@ -111,8 +111,9 @@ def test_marker_that_hides_a_matching_default_is_refused(load_query, condition):
         load_query(FLAG_QUERY.format(condition), create_table(["sepsis", "NULL"]))
 
 
-def test_column_with_the_name_of_a_function_is_no_call(load_query):
-    sql = "CREATE TABLE u (id TEXT, starts_with TEXT); INSERT INTO u FROM t; "
+@pytest.mark.parametrize("name", ["prefix", "starts_with", "contains", "max", "count"])
+def test_column_with_the_name_of_a_function_is_no_call(load_query, name):
+    sql = f"CREATE TABLE u (id TEXT, {name} TEXT); INSERT INTO u FROM t; "
     assert load_query(sql + "SELECT id, 1 AS x FROM u", create_table(["a"])) == [10]
 
 

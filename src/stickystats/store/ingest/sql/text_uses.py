@@ -295,7 +295,7 @@ class PlanTracer:
             elif _SELECTING_FUNCTION.fullmatch(function):
                 self._uses.append(TextUse("order", operands[1]))
                 origins = operands[0]
-            else:
+            elif operands:  # A column's definition has none, and may have a function's name.
                 self._add_uses(node, operands)
             for field in node.keys() - {"children", "return_type", *OPERAND_FIELDS}:
                 # The references of a lambda or a list aggregate denote the function's arguments.
