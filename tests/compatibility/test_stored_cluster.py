@@ -10,7 +10,7 @@ from tests.compatibility.stored_cluster import read_ledgers, request_document
 from tests.support.network import run_command
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_stored_cluster_gives_the_same_answers(version, tmp_path):
     archive_path = Path(__file__).with_name(f"{version}.tar.xz")
     with stored_cluster.start_stored_cluster(archive_path, tmp_path) as (network, expected):
