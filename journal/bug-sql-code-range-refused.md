@@ -7,15 +7,13 @@
 
 **Cause.** The ordering check accepted a range of codes only if its bounds start with a letter.
 
-**Fix.** It also accepts a prefix of 3 to 5 characters between numeric bounds of that length, if the column has no dates
-and every prefix is three or more digits or a code with a letter. Beyond 3 characters, one must have a letter. `50` and
-`425.` are still refused.
+**Failed attempts.** The first accepted a prefix of 3 to 5 characters between numeric bounds of that length. A second tester
+(a model) found that `'410'` to `'414'` then counted `4111`, which a spreadsheet makes of the infection `04111`: 100 patients
+instead of 50. The second also required a code with a leading zero in each file. A third tester (a model) counted 50
+patients instead of 0 in a file where only some codes had lost theirs, and found that `left(v, 3) >= '200'` missed `1200`
+beside `080`. 0.5.0 refused both. No release had either attempt, and both are removed.
 
-**Test.** `tests/store/test_sql_exports.py`.
+**Open.** The range is refused, also on mostly ICD-10 codes, where 0.5.0 miscounted `4111` too. `left(as_text(code), 3)`
+loads, and the error names `as_text`.
 
-**Regression.** A second tester (a model) found that `'410'` to `'414'` then counted `4111`, which a spreadsheet makes of
-the infection `04111`: 100 patients instead of 50. Now each file with numeric codes must have one that starts with a zero.
-A small file without such a code needs `as_text`.
-
-**Open.** One file in which only some codes lost their zero still loads, as it does for `=` and `LIKE`. `4111` and `04111`
-are both common codes, so their presence proves nothing. That test file has an expected failure.
+**Test.** `tests/store/test_sql_exports.py` has the refusals, and expected failures for correct files.

@@ -15,3 +15,7 @@
 
 **Open.** Those files have expected failures for `BOS-01` beside `NYC-01`, a pattern without a digit, sodium's `NA`, and a
 marker in two columns of one side of a join. No fix was tried.
+
+**Cost.** A second tester (a model) found that the first and the last exemption keep two misreads of 0.5.0: the months `sty-01`
+and `lut-02` are ordered as text, and `replace(v, '8888', 'imaging')` misses the procedure `88.88`.
+`test_sql_open_issues.py` has an expected failure for each. No fix was tried.

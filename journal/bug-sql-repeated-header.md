@@ -15,3 +15,13 @@ that header by its name, by a pattern or in a natural join is still refused.
 **Regressions.** A second tester (a model) found two ways in which `DISTINCT *` then kept duplicates, for 50 of 50 patients.
 In files with another order of forms, one number denoted different columns; that and `UNION BY NAME` are now refused.
 `--null 'Complete?=Unverified'` was compared with the numbered name and ignored; it now applies to each such column.
+
+A third tester (a model) found two more, each for 50 of 50 patients. Beside `DISTINCT *`, `dose_1` selected the first
+column of `dose,dose`, although DuckDB gives that name to the second. A comment between `BY` and `NAME` hid that clause.
+Both are now refused.
+
+**Open.** That test file has expected failures for these. No fix was tried.
+
+- An alias list still miscounts columns where the header is not numbered, as when one alias is that header.
+- `DISTINCT *` keeps two rows that differ only in an undeclared `NA` and an empty field. 0.5.0 does so too, except in the
+  columns of a repeated header, which it ignored. `--null NA` gives the right rows.

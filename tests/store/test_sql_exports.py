@@ -1,7 +1,11 @@
 """Queries over the keys, codes and headers that pandas, R and REDCap write."""
 
+from contextlib import suppress
+
 import pytest
 
+from stickystats.query.schema import parse_schema
+from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import create_schema, read_values, write_csv
 
@@ -79,6 +83,7 @@ def test_direct_load_refuses_a_key_that_is_repeated_as_python_bytes(tmp_path):
         read_values(path, SCHEMA, LoadOptions())
 
 
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a code may have lost its leading zero")
 @pytest.mark.parametrize("prefix", ["substr(v, 1, 3)", "left(v, 3)", "upper(v[1:3])"])
 @pytest.mark.parametrize(
     "codes",
@@ -93,6 +98,7 @@ def test_range_of_code_prefixes_loads(load_query, prefix, codes):
     assert load_query(sql, t=format_table("id,v", codes)) == [1, 1, 0, 0, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a code may have lost its leading zero")
 def test_range_of_subcategories_loads_beside_lettered_codes(load_query):
     sql = RANGE_QUERY.format("substr(v, 1, 4) BETWEEN '4254' AND '4259'")
     codes = ["42541", "4259", "4253", "486", "V5861", "0389"]
@@ -111,6 +117,7 @@ def test_range_of_subcategories_loads_beside_lettered_codes(load_query):
         ("left(v, 4) >= '2024'", ["15032024", "05032023"]),
         ("left(v, 4) >= '2024'", ["03152024", "12252023"]),
         ("left(v, 4) >= '2024'", ["240315", "091225"]),
+        ("left(v, 3) >= '200'", ["080", "150", "1200"]),
     ],
 )
 def test_range_of_prefixes_in_another_format_is_refused(load_query, condition, values):
@@ -128,10 +135,9 @@ def test_range_over_a_file_without_leading_zeros_is_refused(load_query, other_co
     assert sum(load_query(sql.replace("(v,", "(as_text(v),"), **tables)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one zero is taken as proof")
 def test_range_over_a_file_that_lost_only_some_leading_zeros_is_refused(load_query):
     sql = RANGE_QUERY.format("left(v, 3) BETWEEN '410' AND '414'")
-    with pytest.raises(LoadError):
+    with pytest.raises(LoadError, match=r"compares or sorts.*as_text\(v\)"):
         load_query(sql, t=format_table("id,v", ["04111", "4111", "0389", "389"]))
 
 
@@ -163,6 +169,8 @@ def test_unread_part_with_a_repeated_header_is_refused(load_query):
     [
         (DISTINCT_QUERY.format(""), ("t/1", "t/2")),
         (UNION_QUERY, ("a", "b")),
+        (UNION_QUERY.replace("BY NAME", "BY /* forms */ NAME"), ("a", "b")),
+        (UNION_QUERY.replace("BY NAME", "BY -- forms\nNAME"), ("a", "b")),
     ],
 )
 def test_repeated_header_is_not_matched_across_column_orders(load_query, sql, names):
@@ -176,3 +184,40 @@ def test_null_option_applies_to_each_column_of_a_repeated_header(load_query, tok
     tables = {"t/1": REDCAP_HEADER + "1,,5,\n", "t/2": REDCAP_HEADER + f"1,{token},5,{token}\n"}
     assert load_query(DISTINCT_QUERY.format(""), **tables) == [2]
     assert load_query(DISTINCT_QUERY.format(""), (f"Complete?={token}",), **tables) == [1]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        RANGE_QUERY.format("dose_1 = 'high'"),
+        RANGE_QUERY.format("\"dose.1\" = 'high'"),
+        RANGE_QUERY.format("struct_extract(t, 'dose_1') = 'high'"),
+    ],
+)
+def test_selecting_a_repeated_header_by_its_number_is_refused(load_query, sql):
+    """DuckDB names the second column `dose_1`, and pandas `dose.1`."""
+    sql = sql.replace("FROM t", "FROM (SELECT DISTINCT * FROM t) AS t")
+    with pytest.raises(LoadError, match="header appears more than once"):
+        load_query(sql, t="id,dose,dose\n1,low,high\n")
+
+
+def test_schema_column_is_not_read_from_a_numbered_header(tmp_path):
+    schema = parse_schema('dataset = "d"\nkey = "id"\ncolumns.x_1 = { type = "boolean" }\n')
+    (sql_file := tmp_path / "query.sql").write_text("SELECT DISTINCT * FROM t")
+    path = write_csv(tmp_path, "id,x,x\n1,true,false\n", "t.csv")
+    with pytest.raises(LoadError, match="header appears more than once"):
+        validate_sources(schema, [path], LoadOptions(sql_file=sql_file))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the named header is one column")
+def test_alias_list_that_has_the_repeated_header_counts_each_column(load_query):
+    sql = "SELECT id, weight AS x FROM t AS u(id, dose, second_dose, weight)"
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(sql, t="id,dose,dose,weight,height\n1,5,9,70,180\n") == [70]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DISTINCT takes NA as a value")
+@pytest.mark.parametrize("header", [REDCAP_HEADER, "id,intake,dose,discharge\n"])
+def test_rows_that_differ_only_in_an_undeclared_marker_are_not_distinct(load_query, header):
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(DISTINCT_QUERY.format(""), t=header + "1,,5,\n1,NA,5,NA\n") == [1]

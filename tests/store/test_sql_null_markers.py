@@ -131,3 +131,10 @@ def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
 def test_sodium_in_upper_case_needs_no_option(load_query):
     sql = FLAG_QUERY.format("v IS NOT NULL")
     assert load_query(sql, create_table(["NA", "K", "CL"])) == [10, 10, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="the definition is traced as a call")
+@pytest.mark.parametrize("name", ["aggregate", "arg_max", "min_by"])
+def test_column_with_the_name_of_an_aggregate_is_no_call(load_query, name):
+    sql = f"CREATE TABLE u (id TEXT, {name} TEXT); INSERT INTO u FROM t; "
+    assert load_query(sql + "SELECT id, 1 AS x FROM u", create_table(["a"])) == [10]

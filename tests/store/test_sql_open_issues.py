@@ -403,3 +403,18 @@ def test_months_in_the_format_of_site_codes_are_not_ordered(tmp_path, months):
 def test_replaced_missing_value_code_is_no_spelling_of_a_number(tmp_path):
     sql = FLAG_QUERY.format("replace(v, '8888', '') <> ''")
     assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,88.88\n2,8888\n"}, ()) == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the format of `BOS-01`")
+def test_months_that_are_numbered_from_one_are_not_ordered_as_text(tmp_path):
+    files = {"t.csv": "id,v\n1,sty-01\n2,lut-02\n"}
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(tmp_path, MAXIMUM_QUERY, files, ()) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8888 is taken for a missing value")
+def test_replaced_procedure_code_8888_matches_both_spellings(tmp_path):
+    sql = FLAG_QUERY.format("replace(v, '8888', 'imaging') = 'imaging'")
+    files = {"t.csv": "id,v\n1,88.88\n2,8888\n"}
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(tmp_path, sql, files, ()) == [1, 1]

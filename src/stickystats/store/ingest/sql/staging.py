@@ -34,7 +34,7 @@ from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import map_in_order
 
 PART_COLUMN = "#"  # The index of a row's file in its view. A column's name has a letter or digit.
-_MATCH_BY_NAME = re.compile(r"(?i)\bby\s+name\b")  # Of UNION and INSERT.
+_MATCH_BY_NAME = re.compile(r"(?i)\bby\s*(name\b|--|/\*)")  # A comment may precede NAME.
 
 
 @dataclass
@@ -167,7 +167,13 @@ class Stager:
             for name, headers in headers_by_name.items():
                 name = names.setdefault(name.lower(), name)
                 cleaners = view.cleaners.setdefault(name, [])
-                if len(headers) == 1:
+                if headers[0] not in source.column_names and fold_name(name) in self._field_names:
+                    # DuckDB and pandas give the number 1 to the second column of a header.
+                    view.column_errors[name] = (
+                        f"{source.name}: {name!r} is ambiguous, because its header appears more "
+                        "than once; give each column a unique header"
+                    )
+                elif len(headers) == 1:
                     cleaners.append(self._create_cleaner(source, headers[0]))
                 else:
                     view.column_errors[name] = (

@@ -4,15 +4,8 @@ import re
 from collections import defaultdict
 
 from stickystats.store.ingest import spelling
-from stickystats.store.ingest.source import Source
 from stickystats.store.ingest.sql.facts import InputFacts
-from stickystats.store.ingest.sql.origins import (
-    Computed,
-    InputColumn,
-    Origins,
-    get_input_columns,
-    is_computed,
-)
+from stickystats.store.ingest.sql.origins import Computed, InputColumn, Origins, is_computed
 from stickystats.store.ingest.sql.text_formats import (
     CALENDAR_TEXT,
     ISO_DATE,
@@ -20,15 +13,12 @@ from stickystats.store.ingest.sql.text_formats import (
     MONTH_NAME,
     YEAR_AND_PERIOD,
     get_shape,
-    has_dates,
 )
 from stickystats.store.ingest.sql.text_uses import TextUse
 
 _ISO_MONTH = re.compile(r"\d{4}(-\d\d)?")
 _ISO_PERIOD = re.compile(r"\d{4}(-\d\d){0,2}")
 _TIMESTAMP_PART = re.compile(r"[ TZ]|(00)?(:00)+Z?")
-_PREFIX_STEP = r'"left"\(value, {0}\)|"(substr(ing)?|array_slice)"\(value, 1, {0}\)'
-_LETTERED_CODE = r"[A-Za-z]\d[\dA-Za-z]+"
 _CODE_OR_WORD = re.compile(r"[A-Za-z](\d\d[\w.]*|\D*)")
 # The categories of ICD-10-CM that have a second letter.
 _LETTERED_CATEGORY = r"(C[47]A|C7B|D3A|I[15]A|J4A|M1A|O9A|QA\d|Z3A)"
@@ -95,8 +85,6 @@ def is_order_safe(
         if letters and facts.has_match(inputs, "regexp_matches", rf"^{_LETTERED_CATEGORY}[.\d]"):
             subject = f"regexp_replace(value, '^{_LETTERED_CATEGORY}.*', '')"
         return not (letters and facts.has_match(columns, "regexp_matches", pattern, subject))
-    if _is_code_range(facts, use, columns):
-        return True
     if not use.is_comparison and (groups := _group_parts(facts, use, columns)):
         return all(
             is_order_safe(
@@ -127,38 +115,6 @@ def is_order_safe(
         calendar_text=CALENDAR_TEXT.pattern,
         icd_10_code=rf"([A-Z]\d\d|{_LETTERED_CATEGORY})(\.\w{{1,4}})?",
     )
-
-
-def _is_code_range(facts: InputFacts, use: TextUse, columns: list[InputColumn]) -> bool:
-    """Return whether `use` is like `left(code, 3) BETWEEN '490' AND '505'` on ICD codes.
-
-    Digits of equal length sort as their numbers do, and `V58` or `J44` sorts after all of them.
-    A longer prefix may be a year, or sort `486` after `4254`, so a letter must show it is a code.
-    """
-    length = max(map(len, use.literals), default=0)
-    step_pattern = re.compile(_PREFIX_STEP.format(length))
-    pattern = rf"\d{{3,5}}|{_LETTERED_CODE}"
-    return (
-        3 <= length <= 5
-        and all(it.isdigit() and len(it) == length for it in use.literals)
-        and use.origins - use.literals <= set(get_input_columns(use.origins))
-        and all(any(map(step_pattern.fullmatch, it.steps)) for it in columns)
-        and not any(has_dates(facts.get_examples(it.remove_steps())) for it in columns)
-        and not facts.query_texts(f"FROM texts WHERE value NOT SIMILAR TO '{pattern}'", columns)
-        and (length == 3 or facts.has_match(columns, "regexp_full_match", _LETTERED_CODE))
-        and all(_has_leading_zeros(facts, it) for it in columns)
-    )
-
-
-def _has_leading_zeros(facts: InputFacts, column: InputColumn) -> bool:
-    """Return whether each file with numeric codes has one that starts with a zero.
-
-    A spreadsheet turns ICD-9's `04111` into `4111`, which is another valid code.
-    """
-    has_zero: defaultdict[Source, bool] = defaultdict(bool)
-    for source, (texts, _) in facts.iterate_texts(column, r"^\d"):
-        has_zero[source] |= any(it.startswith("0") for it in texts.to_pylist())
-    return all(has_zero.values())
 
 
 def _format_other_spellings(code: str) -> str:
