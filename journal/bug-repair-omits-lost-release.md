@@ -15,5 +15,9 @@ and the release was 404.
 the recovery open, so the reporting site stayed trusted. A vote that follows the site's last lost time now shows that the site never
 committed, and the report no longer keeps the recovery open: `test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release`.
 
+**Second regression.** An independent tester (a model) saw a repair exit 0 although a published release gave 409. Its attempt was open
+on the old disks, so one rolled-back site voted on it again after its lost time, and another refused it. A vote on a reopened attempt
+no longer counts: `test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release`.
+
 **Cost.** Each later repair reports a commit of the lost time too, also if it was never published, until its request is sent again
 with the same network snapshot. If that is impossible, as after a retirement, every repair exits 1.

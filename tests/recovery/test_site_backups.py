@@ -15,7 +15,7 @@ from tests.faults.relay import route_through_relays
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import get_operator, list_approvals
-from tests.support.recovery import start_ages_network
+from tests.support.recovery import save_group, start_ages_network
 
 PASSPHRASE = "correct horse battery staple"
 SITE = "site-01"
@@ -182,3 +182,26 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
         result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
         assert result.returncode == 0, result.stdout
         assert network.get_budget(SITE)["charged"] == "1"
+
+
+def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(create_network, tmp_path):
+    options = {"site_count": 3, "coordinator_count": 1, "replica_count": 1}
+    network = start_ages_network(create_network, tmp_path, **options)
+    network.stop_node(*(names := ("site-01-r1", "site-03-r1")))
+    disks = {name: network.save_disk(name) for name in names}
+    release_id = network.request_release([ages.create_new_count()], 1).json()["id"]
+    disks |= save_group(network, "coordinator")
+    network.start_all()
+    wait_until(lambda: network.get_release(release_id).status == 200)
+    network.kill_node(*disks)
+    for name, disk in disks.items():
+        network.reboot_node(name)
+        network.restore_disk(name, disk)
+    network.start_node("coordinator-r1", "site-01-r1")
+    status_command = ("cluster", "status", network.directory / SITE)
+    wait_until(lambda: "site account" in run_command(*status_command).stdout)
+    run_site_command(network, "account", "--spent", "epsilon=0")
+    network.start_all()
+    ages.assert_refused(network.get_release(release_id), "site_policy", ["site-03"])
+    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout

@@ -141,13 +141,14 @@ class ReleaseRecovery:
 
     def _may_be_published(self, lost: _LostRelease) -> bool:
         """A dropped site can complete the commit of an attempt that was already superseded."""
-        is_aborted = (
-            lost.release.release_id,
-            lost.commits[self._site].attempt,
-        ) in self._unpublished
+        attempt = lost.commits[self._site].attempt
+        is_aborted = (lost.release.release_id, attempt) in self._unpublished
         missing_sites = set(lost.network.record.sites) - lost.commits.keys()
+        # A site can vote again on a reopened attempt that it committed in its lost time.
+        is_reopened = attempt in self._machine.state.reopened_attempts
+        vote_sequences = {} if is_reopened else lost.vote_sequences
         return not is_aborted and all(
-            lost.vote_sequences.get(site, 0) <= self._lost_time_sequences.get(site, -1)
+            vote_sequences.get(site, 0) <= self._lost_time_sequences.get(site, -1)
             for site in missing_sites
         )
 
