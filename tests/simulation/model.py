@@ -664,7 +664,7 @@ class Model:
         if list(attempt.outcomes.values()).count(True) == len(attempt.snapshots):
             is_paid = attempt.in_doubt_sites <= set(charged_sites)
             require(is_paid, f"P4: the values of attempt {number} opened, and were refunded")
-        if any(map(self._are_lost_rows_withdrawn, saved_attempts)):
+        if any(self._are_lost_rows_withdrawn(other, attempt) for other in saved_attempts):
             return self._check_charged_sites(attempt, charged_sites)
         # With no record and no other site to ask, a site must assume that its values were read.
         is_undecidable = not self.are_commits_recorded and all(
@@ -677,9 +677,13 @@ class Model:
             is_vote_lost = has_rollback and not other.is_commit_sent
             require(is_vote_lost, f"P2: attempt {number} was refused after every yes")
 
-    def _are_lost_rows_withdrawn(self, attempt):
-        """Return whether a site lost its draws in a rollback, and may not compute them again."""
-        return any(self._may_have_lost(site, attempt) for site in attempt.retired_sites)
+    def _are_lost_rows_withdrawn(self, attempt, refused_attempt):
+        """Return whether a site lost its draws in a rollback, and may not compute them again.
+
+        If `refused_attempt` supersedes `attempt`, the site may have been asked only about that one.
+        """
+        sites = attempt.retired_sites | (refused_attempt.retired_sites & attempt.snapshots.keys())
+        return any(self._may_have_lost(site, attempt) for site in sites)
 
     def _may_have_lost(self, name, attempt):
         """A rollback loses nothing of an attempt that started after the site's restore."""

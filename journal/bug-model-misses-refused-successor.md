@@ -1,0 +1,14 @@
+# The simulator's model missed a refusal that a successor received
+
+**Found by** the simulator, in seed 1139691. The fault was in the model.
+
+**How it showed.** P4 failed: a refused attempt cost two sites. Both had committed its predecessor. One then retired the
+snapshot, and lost its draws in a rollback. A drop superseded the attempt, and that site refused the successor.
+
+**Cause.** This is the [limit of withdrawn rows](../docs/guarantees.md#rollback-of-a-whole-site): neither the draws nor the
+rows exist. The model looked for `snapshot_retired` only among the votes on the attempt that every site had accepted.
+
+**Fix.** It also counts that vote on the refused successor. The site must still have lost the accepted attempt, and only
+sites that were sent a commit, or are in doubt, may pay.
+
+**Test.** `python -m tests.simulation --first 1139691 --count 1`.
