@@ -10,5 +10,5 @@
 
 **Test.** `test_column_with_the_name_of_a_function_is_no_call` in `tests/store/test_sql_null_markers.py`.
 
-**Open.** A second tester (a model) found that the names `aggregate`, `arg_max` and `min_by` still raise `KeyError` or
-`IndexError`, as in 0.5.0. That file has an expected failure. No fix was tried.
+A second tester (a model) found that the names `aggregate`, `arg_max` and `min_by` still crashed, as in 0.5.0. Two more
+places assumed operands.

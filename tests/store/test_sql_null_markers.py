@@ -111,7 +111,9 @@ def test_marker_that_hides_a_matching_default_is_refused(load_query, condition):
         load_query(FLAG_QUERY.format(condition), create_table(["sepsis", "NULL"]))
 
 
-@pytest.mark.parametrize("name", ["prefix", "starts_with", "contains", "max", "count"])
+@pytest.mark.parametrize(
+    "name", ["prefix", "starts_with", "contains", "max", "count", "aggregate", "arg_max", "min_by"]
+)
 def test_column_with_the_name_of_a_function_is_no_call(load_query, name):
     sql = f"CREATE TABLE u (id TEXT, {name} TEXT); INSERT INTO u FROM t; "
     assert load_query(sql + "SELECT id, 1 AS x FROM u", create_table(["a"])) == [10]
@@ -131,10 +133,3 @@ def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
 def test_sodium_in_upper_case_needs_no_option(load_query):
     sql = FLAG_QUERY.format("v IS NOT NULL")
     assert load_query(sql, create_table(["NA", "K", "CL"])) == [10, 10, 10]
-
-
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="the definition is traced as a call")
-@pytest.mark.parametrize("name", ["aggregate", "arg_max", "min_by"])
-def test_column_with_the_name_of_an_aggregate_is_no_call(load_query, name):
-    sql = f"CREATE TABLE u (id TEXT, {name} TEXT); INSERT INTO u FROM t; "
-    assert load_query(sql + "SELECT id, 1 AS x FROM u", create_table(["a"])) == [10]

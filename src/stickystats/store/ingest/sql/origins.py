@@ -80,9 +80,8 @@ def list_text_constants(value: Any) -> list[str]:
 
 def get_function_name(node: Node) -> str:
     name = str(node.get("name") or ((node.get("qname") or {}).get("path") or [""])[-1])
-    if re.fullmatch(
-        r"(list_|array_)?aggr(egate)?", name
-    ):  # `list_max(x)` is `list_aggr(x, 'max')`.
+    # `list_max(x)` is `list_aggr(x, 'max')`. A column's definition has no children.
+    if "children" in node and re.fullmatch(r"(list_|array_)?aggr(egate)?", name):
         return str(get_constant(node["children"][1]))
     return name
 

@@ -292,7 +292,7 @@ class PlanTracer:
             if operands and self._is_sorted_collection(node, operands[0], inputs):
                 node.pop("order_bys", None)
                 origins |= {Computed.SORTED}
-            elif _SELECTING_FUNCTION.fullmatch(function):
+            elif operands and _SELECTING_FUNCTION.fullmatch(function):
                 self._uses.append(TextUse("order", operands[1]))
                 origins = operands[0]
             elif operands:  # A column's definition has none, and may have a function's name.
