@@ -12,3 +12,7 @@ rows exist. The model looked for `snapshot_retired` only among the votes on the 
 sites that were sent a commit, or are in doubt, may pay.
 
 **Test.** `python -m tests.simulation --first 1139691 --count 1`.
+
+**The same gap in settlements.** In seeds 1163646 and 1168321, every site committed an attempt, a drop superseded it, and
+a second drop removed a remaining site. That site rightly reported the successor, which has the same draws, as charged. The
+model followed an attempt's successors but not its own predecessors, and now follows both.

@@ -701,7 +701,7 @@ class Model:
             self.sites[site].opened_draws |= draws
         if not is_charged or (attempt and attempt.is_unanimous()):
             return
-        chain = {number}.union(
+        chain = {number, *(attempt.call.supersedes if attempt else ())}.union(
             *(
                 item.call.supersedes
                 for item in self.attempts.values()
