@@ -20,6 +20,9 @@ A third tester (a model) found two more, each for 50 of 50 patients. Beside `DIS
 column of `dose,dose`, although DuckDB gives that name to the second. A comment between `BY` and `NAME` hid that clause.
 Both are now refused.
 
+A fourth tester (a model) found that `ORDER BY name`, and a comment after any `BY`, were taken for `BY NAME` and prevented
+the numbering, so an alias list named the wrong column. The pattern now requires `NAME` after the comments.
+
 **Open.** That test file has expected failures for these. No fix was tried.
 
 - An alias list still miscounts columns where the header is not numbered, as when one alias is that header.

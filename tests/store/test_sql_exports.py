@@ -221,3 +221,25 @@ def test_alias_list_that_has_the_repeated_header_counts_each_column(load_query):
 def test_rows_that_differ_only_in_an_undeclared_marker_are_not_distinct(load_query, header):
     with suppress(LoadError):  # A refusal is also correct.
         assert load_query(DISTINCT_QUERY.format(""), t=header + "1,,5,\n1,NA,5,NA\n") == [1]
+
+
+@pytest.mark.parametrize("clause", ["ORDER BY name", "ORDER BY -- patient\nid"])
+def test_alias_list_beside_an_unrelated_by_clause_counts_each_column(load_query, clause):
+    sql = f"SELECT id, c AS x FROM t AS u(id, a, b, c) {clause}"
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(sql, t="id,dose,dose,weight,height,name\n1,5,9,70,180,a\n") == [70]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="one number could denote two columns")
+def test_distinct_rows_of_files_with_a_repeated_header_and_different_columns_load(load_query):
+    tables = {"t/1": REDCAP_EXPORT, "t/2": "id,Complete?,dose,Complete?,note\n2,a,5,b,c\n"}
+    assert load_query(DISTINCT_QUERY.format(""), **tables) == [2, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4111 is also a valid code")
+@pytest.mark.parametrize("condition", ["v = '4111'", "v LIKE '411%'"])
+def test_code_that_lost_its_leading_zero_does_not_match_another_code(load_query, condition):
+    """A spreadsheet has converted `04111` and `0389`."""
+    table = format_table("id,v", ["4111", "389", "V5861"])
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(RANGE_QUERY.format(condition), t=table) == [0, 0, 0]

@@ -34,7 +34,12 @@ from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import map_in_order
 
 PART_COLUMN = "#"  # The index of a row's file in its view. A column's name has a letter or digit.
-_MATCH_BY_NAME = re.compile(r"(?i)\bby\s*(name\b|--|/\*)")  # A comment may precede NAME.
+_LINE_COMMENTS = r"(?:\s|--[^\n]*\n)*"
+# Of UNION and INSERT. Comments may precede NAME, and block comments may be nested.
+_MATCH_BY_NAME = re.compile(
+    r"(?is)(?<!\border )(?<!\bgroup )(?<!\bpartition )"
+    rf"\bby\b{_LINE_COMMENTS}(?:/\*.*\*/{_LINE_COMMENTS})?name\b"
+)
 
 
 @dataclass
