@@ -701,7 +701,7 @@ class Model:
             self.sites[site].opened_draws |= draws
         if not is_charged or (attempt and attempt.is_unanimous()):
             return
-        chain = {number, *(attempt.call.supersedes if attempt else ())}.union(
+        chain = {number}.union(
             *(
                 item.call.supersedes
                 for item in self.attempts.values()
@@ -711,6 +711,12 @@ class Model:
         is_undecidable = any(
             item.is_unanimous() or site in item.commit_sites
             for item in filter(None, map(self.attempts.get, chain))
+        )
+        # A successor inherits a charge. Only a rollback puts one in doubt without a commit call.
+        is_undecidable |= any(
+            site in item.commit_sites or (item.is_unanimous() and self.sites[site].is_rolled_back)
+            for item in map(self.attempts.get, attempt.call.supersedes if attempt else ())
+            if item
         )
         is_undecidable |= not self.are_commits_recorded and (
             self._get_dropped_sites(roster) == set(roster.site_names)
