@@ -21,3 +21,7 @@ no longer counts: `test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_r
 
 **Cost.** Each later repair reports a commit of the lost time too, also if it was never published, until its request is sent again
 with the same network snapshot. If that is impossible, as after a retirement, every repair exits 1.
+
+**Open.** Another tester (a model) then restored the coordinator once more, to a backup from before that request. That backup
+lacks the record of the reopened attempt, so the repair exits 0 and the release is 404. The last test has an expected failure for
+it. No fix was tried.

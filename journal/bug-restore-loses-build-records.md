@@ -16,4 +16,5 @@ each replica's disk was replaced in turn, `site erasure` printed "erased", and t
 
 **Cost.** The first `site erasure` after a restore fails without that option, also at a site with one directory.
 
-**Open.** A rollback of every disk that loses no ledger event needs no restore, and still loses the later records.
+**Later fix.** A rollback of every disk that lost no ledger event needed no restore, and still lost the later records.
+`test_rollback_that_loses_only_the_record_of_a_build_confirms_no_erasure` shows that it no longer confirms an erasure.

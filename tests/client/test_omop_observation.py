@@ -2,6 +2,7 @@
 
 import datetime
 import random
+from contextlib import suppress
 
 import pytest
 
@@ -192,3 +193,11 @@ def test_other_vocabulary_files_do_not_stop_the_load(tmp_path, monkeypatch, name
     monkeypatch.setitem(TABLES, name, TABLES["CONCEPT"])
     rows = {name: ["2000000001\ta\tOther"], "drug_exposure": ["1,3,2018-05-01,"]}
     assert load_export(tmp_path, **rows)("has_code(drugs, '3')") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other row implies the lost one")
+def test_missing_ancestor_row_does_not_omit_a_person(tmp_path):
+    """The export lacks the row `1,3`."""
+    rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"], "drug_exposure": ["1,3,2018-05-01,"]}
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_export(tmp_path, **rows)("has_code(drugs, '1')") == [1]

@@ -184,9 +184,19 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
         assert network.get_budget(SITE)["charged"] == "1"
 
 
-def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(create_network, tmp_path):
+FORGOTTEN_REOPENING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an earlier backup lacks `reopened_attempts`"
+)
+
+
+@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=FORGOTTEN_REOPENING)])
+def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(
+    create_network, tmp_path, is_restored
+):
     options = {"site_count": 3, "coordinator_count": 1, "replica_count": 1}
     network = start_ages_network(create_network, tmp_path, **options)
+    if is_restored:
+        back_up_group(network, "coordinator")
     network.stop_node(*(names := ("site-01-r1", "site-03-r1")))
     disks = {name: network.save_disk(name) for name in names}
     release_id = network.request_release([ages.create_new_count()], 1).json()["id"]
@@ -203,5 +213,7 @@ def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(create_n
     run_site_command(network, "account", "--spent", "epsilon=0")
     network.start_all()
     ages.assert_refused(network.get_release(release_id), "site_policy", ["site-03"])
+    if is_restored:
+        restore_groups(network, "coordinator")
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
     assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout

@@ -418,3 +418,24 @@ def test_replaced_procedure_code_8888_matches_both_spellings(tmp_path):
     files = {"t.csv": "id,v\n1,88.88\n2,8888\n"}
     with suppress(LoadError):  # A refusal is also correct.
         assert load_query(tmp_path, sql, files, ()) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing identifies the summary row")
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("id,v\n1001,2\n1002,3\n9999,5\n", [2, 3]),
+        ("id,ward,v\n1,North,2\n1,South,3\n1,All wards,9\n", [5]),
+    ],
+    ids=["key_in_the_format_of_patients", "phrase_with_an_outdated_sum"],
+)
+def test_summary_row_without_a_known_label_is_no_record(tmp_path, content, expected):
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(tmp_path, SUM_QUERY, {"t.csv": content}, ()) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="an unbound constant has no `value` field")
+@pytest.mark.parametrize("clause", ["DEFAULT 0", "CHECK (x >= 0)"])
+def test_column_definition_with_a_constant_loads(tmp_path, clause):
+    sql = f"CREATE TABLE u (id TEXT, x INT {clause}); INSERT INTO u SELECT id, 7 FROM t; FROM u"
+    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,a\n"}, ()) == [7]
