@@ -1,8 +1,20 @@
-"""A prepare from before a site's rollback can arrive after its restore."""
+"""A prepare that is delayed past a restore or a drop cannot refuse a saved release."""
+
+import pytest
+from msgspec.structs import replace
 
 from stickystats.protocol import messages
-from tests.simulation.direct import HonestCoordinator
-from tests.site.test_site_restore import OTHER_SITE, SITE, get_outcome, vote_and_roll_back
+from stickystats.site.state import commands
+from tests.simulation.direct import ROSTER, HonestCoordinator, HonestSite, create_prepare
+from tests.simulation.fixtures import DATASET
+from tests.site.test_site_restore import (
+    FIRST,
+    OTHER_SITE,
+    SITE,
+    THIRD,
+    get_outcome,
+    vote_and_roll_back,
+)
 from tests.support import site_rollback
 
 
@@ -28,3 +40,28 @@ def test_prepare_without_vote_signatures_cannot_refuse_a_saved_release(monkeypat
     assert coordinator.sites[OTHER_SITE].get_account() == ("0.1", "0")
     site_rollback.restore_site(coordinator, site)
     assert get_outcome(coordinator, release_id) == "saved"
+
+
+@pytest.mark.parametrize("is_in_doubt", [True, False])
+def test_prepare_on_a_dropped_roster_does_not_cancel_a_lost_vote(is_in_doubt):
+    site = HonestSite(SITE)
+    backup = site_rollback.save_site(site)
+    site.send_calls(prepare := create_prepare(2, [FIRST]))
+    signature = site.application.machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
+    site_rollback.roll_back_site(site, backup)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    number, query = (2, FIRST) if is_in_doubt else (1, THIRD)
+    charges = (commands.RestoredCharge(query.definition, "0.1"),)
+    attempts = {number: commands.RestoreCharges(DATASET, "s0", charges)}
+    site.submit(commands.Resume(site.application.machine.audit.get_position(), {}, attempts))
+    roster = replace(ROSTER, version=ROSTER.version + 1, members=ROSTER.members[:2])
+    site.submit(commands.PinRoster(DATASET, roster))
+    site.application._propose(commands.UnpinRosters(0, DATASET, roster.version))
+    site.flush()
+    [vote] = site.send_calls(replace(prepare, vote_signatures=signature))
+    assert "roster" in vote.refusal.detail
+
+    successor = create_prepare(3, [FIRST], roster, supersedes=(1, 2))
+    [vote] = site.send_calls(replace(successor, vote_signatures=signature))
+    assert (vote.refusal is None) == is_in_doubt
+    assert site.get_account() == ("0", "0.1")

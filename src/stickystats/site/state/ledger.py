@@ -157,8 +157,13 @@ class Ledger:
         coordinator could revive every vote that it has aborted.
         """
         number = entry.signed_attempt
-        if not number or dataset.is_forgotten(number) or number in dataset.attempts:
+        if not number or dataset.is_forgotten(number):
             return False
+        if number in dataset.attempts:
+            # A prepare that is planned after a drop gets a no vote, which does not end the doubt.
+            draw_ids = set(map(_get_draw_id, entry.draws))
+            doubts = filter(None, map(dataset.in_doubt_draws.get, entry.supersedes))
+            return draw_ids in map(set, doubts)
         # A restore closes a superseded attempt, and puts its successor in doubt.
         return not dataset.is_closed_by_restore(number) or any(
             item in dataset.in_doubt_draws for item in (entry.attempt, *entry.supersedes)
