@@ -18,12 +18,17 @@ def count_permitted_accounts(group):
     return min(account_count, group.world.coordinator.rollback_count)
 
 
+def has_unaccounted_time(group, dataset):
+    """Read the state after the last committed entry."""
+    state = decode_state(group.history.entries[-1].state, SiteState)
+    return dataset in state.datasets and state.datasets[dataset].has_unaccounted_time
+
+
 def may_lost_time_refuse(group, dataset, refusal, submission):
     """Such a site also disallows pooled output, until its steward sets that policy again."""
     if not count_permitted_accounts(group):
         return False
-    state = decode_state(group.history.entries[-1].state, SiteState)
-    is_unaccounted = dataset in state.datasets and state.datasets[dataset].has_unaccounted_time
+    is_unaccounted = has_unaccounted_time(group, dataset)
     site, start_ms = group.world.models[dataset].sites[group.name], submission.started_ms
     if UNACCOUNTED_TIME_REFUSAL.detail in refusal.detail:
         return is_unaccounted or start_ms < site.accounted_ms

@@ -78,8 +78,11 @@ class RequestLifetimes:
         unchecked_sites = state.cold_start.unchecked_sites if state.cold_start else ()
         for release_id, lifetime in self.open_lifetimes.items():
             lifetime.awaited_sites.intersection_update(unchecked_sites)
+            request = state.requests[release_id]
+            if request.supersedes and request.requesters[0].rollback_id is None:
+                lifetime.awaited_sites.clear()  # A drop merged it with a confirmed payer's attempt.
             if sites := sorted(lifetime.awaited_sites):
-                is_waiting = not state.requests[release_id].attempt
+                is_waiting = not request.attempt
                 require(is_waiting, f"P4: a provisional request started before {sites} reported")
 
     def _update_open_lifetimes(self, state):

@@ -15,7 +15,7 @@ from tests.simulation.fixtures import (
     create_join_commands,
     create_publish_command,
 )
-from tests.simulation.lost_time import count_permitted_accounts
+from tests.simulation.lost_time import count_permitted_accounts, has_unaccounted_time
 from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
@@ -234,7 +234,9 @@ class Steward:
                     self._world.start_work(self.change_max_colluding(), self._group)
 
     def _has_unaccounted_time(self):
-        return (dataset := self._get_site_dataset()) and dataset.has_unaccounted_time
+        is_shown = (dataset := self._get_site_dataset()) and dataset.has_unaccounted_time
+        # A new leader may have yet to apply this steward's account.
+        return is_shown and has_unaccounted_time(self._group, self._dataset)
 
     def _account_for_lost_time(self):
         group, model = self._group, self._model
