@@ -1,11 +1,17 @@
-# `--sql` crashes on a column's `DEFAULT` or `CHECK`
+# `--sql` crashed on a column's `DEFAULT` or `CHECK`
 
-**Open.** Found by an independent tester (a model).
+**Found by** an independent tester (a model).
 
-**How it shows.** `CREATE TABLE u (id TEXT, x INT DEFAULT 0)` with an `INSERT` raises `KeyError`, as in 0.5.0. So does
-`CHECK (x >= 0)`. Nothing is loaded.
+**Symptom.** `CREATE TABLE u (id TEXT, x INT DEFAULT 0)` with an `INSERT` raised `KeyError`, as in 0.5.0. So did
+`CHECK (x >= 0)`.
 
-**Cause.** The tracer reads the `value` field of each constant in a plan, and a constant in a column's definition has none.
-No fix was tried.
+**Cause.** The plan of a write includes the table's definition, whose expressions are not bound. The tracer read them as bound.
 
-**Test.** `test_column_definition_with_a_constant_loads` in `tests/store/test_sql_open_issues.py` is an expected failure.
+**Fix.** The tracer skips the definition. A write's plan has the bound defaults, and a `CHECK` can only stop the load.
+That alone would have left a default that `MERGE` writes untraced. `ADD COLUMN ... DEFAULT '7.0'` already was, so its
+join with `7` counted nobody. Both are now traced.
+
+**Test.** `test_column_definition_with_a_constant_loads` and `test_default_text_is_checked_like_other_constants` in
+`tests/store/test_sql_open_issues.py`.
+
+**Limit.** `ADD COLUMN` with a computed default is refused with DuckDB's error, since DuckDB cannot serialise its plan.

@@ -23,8 +23,5 @@ Both are now refused.
 A fourth tester (a model) found that `ORDER BY name`, and a comment after any `BY`, were taken for `BY NAME` and prevented
 the numbering, so an alias list named the wrong column. The pattern now requires `NAME` after the comments.
 
-**Open.** That test file has expected failures for these. No fix was tried.
-
-- An alias list still miscounts columns where the header is not numbered, as when one alias is that header.
-- `DISTINCT *` keeps two rows that differ only in an undeclared `NA` and an empty field. 0.5.0 does so too, except in the
-  columns of a repeated header, which it ignored. `--null NA` gives the right rows.
+Later fixes cover [an alias list where the header is not numbered](bug-sql-alias-list-miscounts.md) and
+[an undeclared `NA` under `DISTINCT *`](bug-sql-distinct-null-marker.md).

@@ -209,18 +209,92 @@ def test_schema_column_is_not_read_from_a_numbered_header(tmp_path):
         validate_sources(schema, [path], LoadOptions(sql_file=sql_file))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the named header is one column")
 def test_alias_list_that_has_the_repeated_header_counts_each_column(load_query):
     sql = "SELECT id, weight AS x FROM t AS u(id, dose, second_dose, weight)"
-    with suppress(LoadError):  # A refusal is also correct.
-        assert load_query(sql, t="id,dose,dose,weight,height\n1,5,9,70,180\n") == [70]
+    assert load_query(sql, t="id,dose,dose,weight,height\n1,5,9,70,180\n") == [70]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DISTINCT takes NA as a value")
+# Each selects the fourth column of `t` as `x`.
+INDEX_QUERIES = [
+    "SELECT id, x FROM t AS u(id, dose, b, x)",
+    "SELECT id, x FROM main.t u(id, dose, b, x)",
+    "SELECT id, x FROM (SELECT t.* FROM t WHERE (true)) AS u(id, dose, b, x)",
+    "WITH u(id, dose, b, x) AS NOT MATERIALIZED (SELECT t.* FROM t) SELECT id, x FROM u",
+    "WITH p AS (FROM t), q AS (SELECT * FROM p) SELECT id, x FROM q AS u(id, dose, b, x)",
+    "CREATE VIEW u(id, dose, b, x) AS FROM t; SELECT id, x FROM u",
+    "CREATE TABLE p AS FROM t; SELECT id, x FROM p AS u(id, dose, b, x)",
+    "CREATE MACRO p() AS TABLE FROM t; SELECT id, x FROM p() AS u(id, dose, b, x)",
+    "SELECT id, x FROM t AS u(id, a, b, x) NATURAL JOIN (SELECT '1' AS id)",
+    "SELECT id, COLUMNS('^x$') FROM t AS u(id, a, b, x)",
+    "SELECT id, #4 AS x, 0 AS dose FROM t",
+]
+
+
+@pytest.mark.parametrize("sql", INDEX_QUERIES)
+@pytest.mark.parametrize("headers", ["dose,dose", "Dose,dose", "Last Dose,Last-Dose"])
+def test_column_index_counts_headers_that_share_a_name(load_query, sql, headers):
+    assert load_query(sql, t=f"id,{headers},weight,height\n1,5,9,70,180\n") == [70]
+
+
+@pytest.mark.parametrize("sql", INDEX_QUERIES)
+def test_column_index_after_an_unnamed_column_is_refused(load_query, sql):
+    with pytest.raises(LoadError, match="has no letter or digit"):
+        load_query(sql, t="id,#,dose,weight,height\n1,5,9,70,180\n")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM t, unnest(['a']) AS u(code) ORDER BY lower(id)",
+        "WITH m(a, b) AS (VALUES (1, 2)) SELECT * FROM t, m",
+        "WITH m(id, x) AS (SELECT id, 5 * count(*) FROM t GROUP BY id) FROM m",
+        "WITH m(id, x, y) AS (SELECT id, x, 2 * 3 FROM t) FROM m",
+        "FROM (SELECT id, x FROM t) AS u(id, x)",
+        "FROM t WHERE t BETWEEN lower(t) AND 'z'",
+    ],
+)
+def test_alias_list_of_another_relation_loads_beside_an_unnamed_column(load_query, sql):
+    assert load_query(sql, t=",id,x,t\n0,1,5,a\n") == [5]
+
+
+def test_alias_list_counts_a_repeated_header_in_files_with_different_columns(load_query):
+    header = "id,dose,dose,weight,height"
+    tables = {"t/1": f"{header}\n1,5,9,70,180\n", "t/2": f"{header},note\n2,5,9,60,170,a\n"}
+    assert load_query("SELECT id, x FROM t AS u(id, a, b, x)", **tables) == [70, 60]
+
+
+def test_preferred_spelling_of_a_header_keeps_its_index(load_query):
+    sql = "SELECT id, x FROM t AS u(id, a, x)"
+    assert load_query(sql, t="id,Dose,weight,dose\n1,5,70,9\n") == [70]
+    assert load_query(sql.replace("a,", "a, b,"), t="id,Dose,weight,dose\n1,5,70,9\n") == [9]
+
+
+@pytest.mark.parametrize(
+    ("sql", "headers"),
+    [
+        ("SELECT id, x FROM t AS u(id, dose, x)", "dose,dose"),
+        ("SELECT id, x FROM t AS u(id, dose, x)", "dose,Dose"),
+        ("SELECT id, 1 AS x FROM t AS u(id, dose, b) WHERE b IS NULL", "dose,dose"),
+        (DISTINCT_QUERY.format(""), "dose,Dose"),
+    ],
+)
+def test_use_of_a_column_without_its_own_name_is_refused(load_query, sql, headers):
+    with pytest.raises(LoadError, match=r"column 3, whose header .* appears more than once"):
+        load_query(sql, t=f"id,{headers},weight\n1,5,9,70\n")
+
+
+@pytest.mark.parametrize("clause", ["", ", range(1) AS r(a)"])
+def test_repeated_header_can_be_excluded_from_distinct_rows(load_query, clause):
+    sql = DISTINCT_QUERY.format(clause).replace("DISTINCT *", 'DISTINCT * EXCLUDE ("Complete?")')
+    assert load_query(sql, t=REDCAP_EXPORT) == [1]
+
+
 @pytest.mark.parametrize("header", [REDCAP_HEADER, "id,intake,dose,discharge\n"])
 def test_rows_that_differ_only_in_an_undeclared_marker_are_not_distinct(load_query, header):
-    with suppress(LoadError):  # A refusal is also correct.
-        assert load_query(DISTINCT_QUERY.format(""), t=header + "1,,5,\n1,NA,5,NA\n") == [1]
+    sql, content = DISTINCT_QUERY.format(""), header + "1,,5,\n1,NA,5,NA\n"
+    with pytest.raises(LoadError, match=r"distinguish from NULL.*pass --null 'NA'"):
+        load_query(sql, t=content)
+    assert load_query(sql, ("NA",), t=content) == [1]
 
 
 @pytest.mark.parametrize("clause", ["ORDER BY name", "ORDER BY -- patient\nid"])

@@ -133,3 +133,78 @@ def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
 def test_sodium_in_upper_case_needs_no_option(load_query):
     sql = FLAG_QUERY.format("v IS NOT NULL")
     assert load_query(sql, create_table(["NA", "K", "CL"])) == [10, 10, 10]
+
+
+ROW_COUNT_QUERY = "SELECT id, count(*) AS x FROM ({}) GROUP BY id"
+
+
+@pytest.mark.parametrize("other_field", ["", "NULL"])
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "SELECT DISTINCT * FROM t",
+        "SELECT DISTINCT ON (id, upper(v)) id FROM t",
+        "SELECT DISTINCT id, nullif(v, 'NULL') FROM t",
+        "SELECT id FROM t GROUP BY id, v",
+        "FROM t UNION FROM t",
+        "FROM t INTERSECT FROM t",
+        "FROM t QUALIFY row_number() OVER (PARTITION BY id, v) = 1",
+        "SELECT id, nullif(v, 'NA') FROM (SELECT DISTINCT * FROM t)",
+    ],
+)
+def test_grouping_does_not_separate_missing_values(load_query, subquery, other_field):
+    sql, files = ROW_COUNT_QUERY.format(subquery), {"t.csv": f"id,v\n1,NA\n1,{other_field}\n"}
+    with pytest.raises(LoadError, match=r"distinguish from NULL.*--null 'NA'.*--exact-spelling v"):
+        load_query(sql, files)
+    assert load_query(sql, files, null_tokens=("NA", "NULL")) == [10]
+    assert load_query(sql, files, exact_spelling_columns=("v",)) == [20]
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "FROM t UNION SELECT id, NULL FROM t",
+        "FROM t UNION BY NAME SELECT id FROM t",
+        "SELECT DISTINCT '1' AS id, v FROM range(2) LEFT JOIN t ON range = 0",
+        "SELECT DISTINCT id, CASE WHEN range = 0 THEN v END FROM t, range(2)",
+    ],
+)
+def test_grouping_does_not_separate_a_marker_from_an_added_null(load_query, subquery):
+    sql, files = ROW_COUNT_QUERY.format(subquery), {"t.csv": "id,v\n1,NA\n"}
+    with pytest.raises(LoadError, match="distinguish from NULL"):
+        load_query(sql, files)
+    assert load_query(sql, files, null_tokens=("NA",)) == [10]
+
+
+@pytest.mark.parametrize(
+    ("subquery", "fields"),
+    [
+        ("SELECT DISTINCT * FROM t", ["NA", "NA", "sepsis"]),
+        ("SELECT DISTINCT id, nullif(v, 'NA') FROM t", ["NA", "", "sepsis"]),
+        ("SELECT DISTINCT * FROM t WHERE v <> 'NA'", ["NA", "", "sepsis", "stroke"]),
+    ],
+)
+def test_grouping_with_a_sole_or_handled_marker_needs_no_option(load_query, subquery, fields):
+    files = {"t.csv": "id,v\n" + "".join(f"1,{it}\n" for it in fields)}
+    assert load_query(ROW_COUNT_QUERY.format(subquery), files) == [20]
+
+
+UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not traced")
+
+
+@pytest.mark.parametrize(
+    ("subquery", "expected_count"),
+    [
+        ("FROM t WHERE v IS NOT DISTINCT FROM note", 2),
+        ("SELECT t.id FROM t JOIN t AS u ON t.v IS NOT DISTINCT FROM u.note", 4),
+        pytest.param(
+            "SELECT t.id FROM t JOIN t AS u ON t.w IS NOT DISTINCT FROM u.w", 4, marks=UNTRACED
+        ),
+        pytest.param("SELECT DISTINCT id, lag(v) OVER () FROM t", 1, marks=UNTRACED),
+    ],
+)
+def test_marker_is_not_distinct_from_null(load_query, subquery, expected_count):
+    sql, files = ROW_COUNT_QUERY.format(subquery), {"t.csv": "id,v,w,note\n1,NA,,\n1,NA,NA,\n"}
+    assert load_query(sql, files, null_tokens=("NA",)) == [10 * expected_count]
+    with pytest.raises(LoadError, match="distinguish from NULL"):
+        load_query(sql, files)

@@ -434,8 +434,47 @@ def test_summary_row_without_a_known_label_is_no_record(tmp_path, content, expec
         assert load_query(tmp_path, SUM_QUERY, {"t.csv": content}, ()) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="an unbound constant has no `value` field")
 @pytest.mark.parametrize("clause", ["DEFAULT 0", "CHECK (x >= 0)"])
 def test_column_definition_with_a_constant_loads(tmp_path, clause):
     sql = f"CREATE TABLE u (id TEXT, x INT {clause}); INSERT INTO u SELECT id, 7 FROM t; FROM u"
     assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,a\n"}, ()) == [7]
+
+
+DEFAULT_TABLE = "CREATE TABLE u (id TEXT, w TEXT DEFAULT {}); "
+MERGE_STATEMENT = "MERGE INTO u USING t ON u.id = t.id WHEN NOT MATCHED THEN INSERT "
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        DEFAULT_TABLE + "INSERT INTO u (id) SELECT id FROM t",
+        DEFAULT_TABLE + "INSERT INTO u VALUES ('1', DEFAULT)",
+        DEFAULT_TABLE + "INSERT INTO u SELECT id, NULL FROM t; UPDATE u SET w = DEFAULT",
+        DEFAULT_TABLE + MERGE_STATEMENT + "(id) VALUES (t.id)",
+        "CREATE TABLE u (id TEXT, w TEXT); " + MERGE_STATEMENT + "VALUES (t.id, {})",
+        "CREATE TABLE u AS SELECT id FROM t; ALTER TABLE u ADD COLUMN w TEXT DEFAULT {}",
+        "CREATE TABLE u (id TEXT, w TEXT); ALTER TABLE u ALTER w SET DEFAULT {}; "
+        "INSERT INTO u (id) SELECT id FROM t",
+    ],
+)
+def test_default_text_is_checked_like_other_constants(tmp_path, statements):
+    sql = statements + "; SELECT t.id, count(w) AS x FROM t LEFT JOIN u ON v = w GROUP BY t.id"
+    files = {"t.csv": "id,v\n1,7\n"}
+    assert load_query(tmp_path, sql.format("'7'"), files, ()) == [1]
+    # DuckDB cannot serialise the plan of an ADD COLUMN whose default is not a constant.
+    for default in ("'7.0'", "('7' || '.0')", "7.0"):
+        with pytest.raises(LoadError, match=r"different formats|computed text|MULTI"):
+            load_query(tmp_path, sql.format(default), files, ())
+
+
+@pytest.mark.parametrize(
+    ("definition", "message"),
+    [
+        ("x INT DEFAULT 0 CHECK (x > 0)", "CHECK constraint failed"),
+        ("x INT AS (v > '10')", "cannot check how the definition"),
+    ],
+)
+def test_failed_check_and_generated_comparison_are_refused(tmp_path, definition, message):
+    sql = f"CREATE TABLE u (id TEXT, v TEXT, {definition}); INSERT INTO u (id, v) FROM t; FROM u"
+    with pytest.raises(LoadError, match=message):
+        load_query(tmp_path, sql, {"t.csv": "id,v\n1,7\n"}, ())

@@ -163,6 +163,7 @@ class QueryAnalysis:
                 f"NULL, but {describe_key_token(text)}"
             )
         self._marker_checker.check_uses(self.get_constants)
+        self._marker_checker.check_groupings(self._text_tracer.null_extended_origins)
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""

@@ -129,6 +129,10 @@ class InputFacts:
         ).fetchall()
         return rows[0] if rows else None
 
+    def has_nulls(self, column: InputColumn) -> bool:
+        query = f"FROM ({self._select_nullable_values(column)}) WHERE value IS NULL LIMIT 1"
+        return bool(self._cursor.execute(query).fetchall())
+
     def has_match(
         self, columns: Sequence[InputColumn], function: str, pattern: str, subject: str = "value"
     ) -> bool:
@@ -174,6 +178,9 @@ class InputFacts:
 
     def _select_values(self, column: InputColumn, includes_typed: bool = False) -> str:
         """Return a query with the columns `part` and `value`, and one row per non-empty text."""
+        return f"FROM ({self._select_nullable_values(column, includes_typed)}) WHERE value <> ''"
+
+    def _select_nullable_values(self, column: InputColumn, includes_typed: bool = False) -> str:
         view = self._views[column.view]
         data_type, field_names, steps = view.types[column.name], list(column.field_names), []
         while not is_text_type(data_type):
@@ -197,7 +204,7 @@ class InputFacts:
         exclusions = (f"nullif(value, {format_argument(it)})" for it in column.excluded_texts)
         for step in (*steps, "value::VARCHAR", *exclusions, *column.steps):
             query = f"SELECT part, {step} AS value FROM ({query})"
-        return f"FROM ({query}) WHERE value <> ''"
+        return query
 
 
 def _fold_spellings(chunks: pa.ChunkedArray, rule_names: pa.ChunkedArray) -> pa.Array:

@@ -1,13 +1,20 @@
 """Refusing a query that takes a marker such as `NULL`, for which no `--null` exists, as a value."""
 
 import shlex
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 
 from stickystats.query.codes import COMMON_NULL_TOKENS, is_null_token
 from stickystats.store.ingest.problems import quote_token
 from stickystats.store.ingest.spelling import fold_name, has_digit
 from stickystats.store.ingest.sql.facts import InputFacts
-from stickystats.store.ingest.sql.origins import InputColumn, apply_steps, get_input_columns
+from stickystats.store.ingest.sql.origins import (
+    Computed,
+    InputColumn,
+    Origins,
+    apply_steps,
+    get_input_columns,
+)
 from stickystats.store.ingest.sql.staging import StagedView
 from stickystats.store.ingest.sql.text_formats import has_dates
 from stickystats.store.ingest.sql.text_uses import TextUse
@@ -15,6 +22,7 @@ from stickystats.store.options import LoadError, LoadOptions
 
 # Exporters write these in columns of words too, in which `None`, `-` and sodium's `Na` are values.
 _EXPORTER_MARKERS = {"NULL", "null", "(null)", "\\N", "NA", "<NA>", "NaN", "nan", "NaT", "#N/A"}
+_TYPED_ORIGINS = {Computed.INTEGER, Computed.FRACTION, Computed.DATE, Computed.TIMESTAMP}
 _MARKER_QUERY = r"""
     SELECT list(value) FILTER (list_contains($tokens, lower(value))),
            bool_or(NOT list_contains($tokens, lower(value)) AND NOT regexp_matches(value, '\d'))
@@ -31,8 +39,17 @@ class MarkerChecker:
         self._exact_names = set(map(fold_name, options.exact_spelling_columns))
         self._markers: dict[InputColumn, tuple[set[str], bool]] = {}
         self._uses: list[TextUse] = []
+        self._constants: defaultdict[InputColumn, set[str]] = defaultdict(set)  # In lower case.
+        self._groupings: list[tuple[Origins, dict[InputColumn, set[str]]]] = []
 
     def record_use(self, use: TextUse) -> None:
+        """Call this in plan order: a comparison handles a marker only for later groupings."""
+        columns = get_input_columns(use.origins)
+        for column in columns:
+            self._constants[column.remove_steps()].update(map(str.lower, use.literals))
+        if use.kind == "null_safe" or (use.kind == "equality" and not use.is_comparison):
+            constants = {it: set(self._constants[it.remove_steps()]) for it in columns}
+            self._groupings.append((use.origins, constants))
         is_comparison = use.kind == "equality" and use.is_comparison and not use.ignores_markers
         if use.kind == "presence" or (is_comparison and (not use.literals or "" in use.literals)):
             self._uses.append(use)
@@ -50,12 +67,28 @@ class MarkerChecker:
             for text, column in markers:
                 if not is_join or [it for it, _ in markers].count(text) > 1:
                     effect = "match with itself" if is_join else "count as present"
-                    raise LoadError(
-                        f"column {column.name!r} of {column.view} has the text {text!r}, which the "
-                        f"query would {effect}; if it marks a missing value, pass --null "
-                        f"{quote_token(text)}, and if it is a value, pass --exact-spelling "
-                        f"{shlex.quote(column.name)}"
-                    )
+                    raise LoadError(_describe_marker(column, text, effect))
+
+    def check_groupings(self, null_extended_origins: Origins) -> None:
+        """Raise LoadError if DISTINCT, a grouping or a set operator separates missing values."""
+        extended_columns = {it.remove_steps() for it in get_input_columns(null_extended_origins)}
+        for origins, constants_by_column in self._groupings:
+            inputs = {it.remove_steps() for it in constants_by_column}
+            for column, constants in constants_by_column.items():
+                for text in self._list_markers(column, constants, is_join=False):
+                    markers = {
+                        marker
+                        for it in inputs
+                        for marker in self._list_markers(it, set(), is_join=False)
+                    }
+                    if (
+                        markers - {text}
+                        or inputs & extended_columns
+                        or origins & _TYPED_ORIGINS
+                        or any(map(self._facts.has_nulls, inputs))
+                    ):
+                        effect = "distinguish from NULL or from another marker of a missing value"
+                        raise LoadError(_describe_marker(column, text, effect))
 
     def _list_markers(self, column: InputColumn, constants: set[str], is_join: bool) -> list[str]:
         """Return the markers that reach the use, unless the query or an option has a reading."""
@@ -87,3 +120,11 @@ class MarkerChecker:
             texts, has_words = row or ((), False)
             self._markers[column] = set(texts or ()), has_words and not has_dates(examples)
         return self._markers[column]
+
+
+def _describe_marker(column: InputColumn, text: str, effect: str) -> str:
+    return (
+        f"column {column.name!r} of {column.view} has the text {text!r}, which the query would "
+        f"{effect}; if it marks a missing value, pass --null {quote_token(text)}, and if it is a "
+        f"value, pass --exact-spelling {shlex.quote(column.name)}"
+    )

@@ -166,11 +166,25 @@ class Stager:
         view = StagedView(sources)
         names: dict[str, str] = {}  # By their lower case.
         name_sets = []
+        query = self._query
+        is_positional = view_name.lower() in query.positional_names
+        # For `DISTINCT *`, one unreadable column per name suffices, and `* EXCLUDE` can remove it.
+        merges_repeats = is_positional and view_name.lower() not in query.indexed_names
         for source in sources:
-            headers_by_name = self._name_columns(self._list_headers(view_name, source, sources))
+            source_headers = self._list_headers(view_name, source, sources)
+            headers_by_name = self._name_columns(source_headers)
             name_sets.append(set(map(str.lower, headers_by_name)))
+            for name in headers_by_name:
+                names.setdefault(name.lower(), name)
+            if query.indexed_names or is_positional:
+                names_by_header = {
+                    header: names[name.lower()]
+                    for name, headers in headers_by_name.items()
+                    for header in headers
+                }
+                self._reserve_indexes(view, source, source_headers, names_by_header, merges_repeats)
             for name, headers in headers_by_name.items():
-                name = names.setdefault(name.lower(), name)
+                name = names[name.lower()]
                 cleaners = view.cleaners.setdefault(name, [])
                 if headers[0] not in source.column_names and fold_name(name) in self._field_names:
                     # DuckDB and pandas give the number 1 to the second column of a header.
@@ -205,6 +219,33 @@ class Stager:
             ):
                 view.column_errors.setdefault(name, conflict)
         return view
+
+    def _reserve_indexes(
+        self,
+        view: StagedView,
+        source: Source,
+        headers: list[str],
+        names_by_header: dict[str, str],
+        merges_repeats: bool,
+    ) -> None:
+        """Add the columns in file order, with a placeholder for each one without its own name.
+
+        A placeholder preserves the indexes of later columns, and any use of it is an error.
+        """
+        added_names: set[str] = set()
+        for index, header in enumerate(headers):
+            if not fold_name(header):
+                continue  # `check_columns` refuses it.
+            name = names_by_header.get(header)
+            if name is None or (name in added_names and not merges_repeats):
+                name = PART_COLUMN * (index + 2)
+                view.column_errors[name] = (
+                    f"{source.name}: the query uses column {index + 1}, whose header {header!r} "
+                    "appears more than once, ignoring case and punctuation; give each column a "
+                    "unique header"
+                )
+            added_names.add(name)
+            view.cleaners.setdefault(name, [])
 
     def _create_cleaner(self, source: Source, header: str) -> ColumnCleaner:
         name, schema = fold_name(header), self._schema

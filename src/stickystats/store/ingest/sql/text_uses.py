@@ -82,6 +82,10 @@ _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replac
 _CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|(?!999|8888)[1-9]\d\d(\\?\.\??)?\d)")
 _ROW_SENSITIVE_AGGREGATE = re.compile(r"f?sum|count(_star)?|f?avg|mean|median")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
+_WRITING_OPERATORS = ("INSERT", "UPDATE", "MERGE_INTO")
+# A table's definition is not bound. A write binds its defaults, and a CHECK can only fail.
+_UNTRACED_FIELDS = ("children", "info", "table_info")
+_NULL_EXTENDED_SIDES = {"LEFT": [1], "SINGLE": [1], "RIGHT": [0], "FULL": [0, 1]}
 _SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
 _PROJECTION_MAP_SIDES = {
@@ -96,7 +100,8 @@ Columns = list[Origins] | None  # An operator's output. With None, any input may
 
 @dataclass(frozen=True)
 class TextUse:
-    # order, equality, cast, substring, pattern, null, presence, constant, other, or a parsed type.
+    # order, equality, cast, substring, pattern, null, null_safe, presence, constant, other,
+    # or a parsed type.
     kind: str
     origins: Origins
     target_type: Node | None = None  # Of a cast.
@@ -125,6 +130,7 @@ class PlanTracer:
         self._operator_kind = ""
         self._result: Columns = None
         self.scanned_views: set[str] = set()
+        self.null_extended_origins = Origins()  # An outer join, UNION or CASE may add NULL.
 
     def get_result_origins(self, index: int) -> Origins:
         """Return the origins of a column of the plan that was traced last."""
@@ -157,6 +163,8 @@ class PlanTracer:
             if condition.get("right"):
                 left = self._trace_expression(condition["left"], children[0])
                 right = self._trace_expression(condition["right"], children[1])
+                if left != right:  # A correlated subquery joins a column with itself in this way.
+                    self._add_null_safe_comparison(condition["comparison"], [left, right])
                 is_ordering = _ORDERING_NODE.fullmatch(condition["comparison"])
                 self._add_comparison("order" if is_ordering else "equality", [left, right])
             else:
@@ -173,9 +181,13 @@ class PlanTracer:
         )
         expressions = self._trace_expressions(node.pop("expressions", ()), inputs)
         self._uses += [TextUse("equality", it) for it in groups + targets]
-        self._trace_expression(
-            [it for name, it in node.items() if name not in ("children", "info")], inputs
+        other_origins = self._trace_expression(
+            [it for name, it in node.items() if name not in _UNTRACED_FIELDS], inputs
         )
+        if kind in _WRITING_OPERATORS:  # The defaults, and the actions of a MERGE.
+            expressions.append(other_origins)
+        for side in _NULL_EXTENDED_SIDES.get(node.get("join_type", ""), ()):
+            self.null_extended_origins |= Origins().union(*children[side] or [self._all_origins])
         for field, side in _PROJECTION_MAP_SIDES.items():
             if node.get(field) and (columns := children[side]):
                 children[side] = [self._get_origins(columns, index) for index in node[field]]
@@ -216,6 +228,9 @@ class PlanTracer:
             width = node["column_count"]
             inputs = inputs or [self._all_origins] * width
             outputs = [Origins().union(*inputs[index::width]) for index in range(width)]
+            for index, origins in enumerate(inputs):
+                if not get_input_columns(origins):
+                    self.null_extended_origins |= outputs[index % width]
             if kind in ("EXCEPT", "INTERSECT") or node.get("setop_all") is False:
                 self._uses += [TextUse("equality", it) for it in outputs]
             return outputs
@@ -247,7 +262,9 @@ class PlanTracer:
             self._tables[node["info"]["table"]] = inputs
         elif kind == "ALTER" and node["info"].get("alter_table_type") in _REINDEXING_ALTERATIONS:
             self._tables = dict(self._input_tables)
-        elif kind in ("INSERT", "UPDATE", "MERGE_INTO"):
+        elif kind == "ALTER" and "new_column" in node["info"]:  # A scan gives it `_all_origins`.
+            self._all_origins |= _get_default_origins(node["info"]["new_column"])
+        elif kind in _WRITING_OPERATORS:
             table_name = node["table_info"]["table"]
             added = self._all_origins if inputs is None else constants.union(*inputs)
             previous = self._tables.get(table_name)
@@ -305,7 +322,11 @@ class PlanTracer:
                     origins |= nested
             for partition in node.get("partitions", ()):
                 self._uses.append(TextUse("equality", self._trace_expression(partition, inputs)))
-        return self._derive_origins(node, operands, origins)
+        origins = self._derive_origins(node, operands, origins)
+        branches = [it["then_expr"] for it in node.get("case_checks", ())]
+        if branches and any(map(_is_null, [*branches, node["else_expr"]])):
+            self.null_extended_origins |= origins
+        return origins
 
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
         """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
@@ -365,6 +386,7 @@ class PlanTracer:
         is_list_search = function == "contains" and get_type(node["children"][0])["id"] != "VARCHAR"
         is_distinct = node.get("distinct") or node.get("aggregate_type") == "DISTINCT"
         self._add_presence_tests(node, operands)
+        self._add_null_safe_comparison(kind, operands)
         if function in PARSED_TYPES:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
@@ -420,6 +442,11 @@ class PlanTracer:
         for child, origins in zip(iterate_operands(node), operands, strict=False):
             if get_type(child)["id"] == "VARCHAR":
                 self._uses.append(TextUse("presence", origins))
+
+    def _add_null_safe_comparison(self, comparison: str, operands: list[Origins]) -> None:
+        """`x IS DISTINCT FROM y` treats two NULLs as equal, as a grouping does."""
+        if comparison.endswith("DISTINCT_FROM") and all(map(get_input_columns, operands)):
+            self._uses.append(TextUse("null_safe", Origins().union(*operands)))
 
     def _add_pattern(self, function: str, operands: list[Origins]) -> None:
         function = function.removeprefix("!").removeprefix("not_")
@@ -483,6 +510,16 @@ class DependencyTracer(PlanTracer):
         ):
             return Origins(it for it in origins if not isinstance(it, str))
         return origins
+
+
+def _get_default_origins(column: Node) -> Origins:
+    """Return the origins of the text in the unbound DEFAULT of the definition `column`."""
+    default = column.get("expression")
+    if not default or "VARCHAR" not in str(column["type"]):
+        return Origins()
+    if default["type"] != "VALUE_CONSTANT":
+        return Origins([Computed.TEXT])
+    return Origins(list_text_constants([default, default.get("literal", {}).get("text")]))
 
 
 def _list_excluding_tests(node: Node) -> list[Node]:

@@ -34,6 +34,13 @@ _UNATTRIBUTED_POSITIONAL_USE = re.compile(
     r"|n\([n,]+\)A(\(|\(?S\*)F"  # `WITH name (a, b) AS (SELECT * FROM ...)`.
     r"|\((S\*)?F[^()]*\)A?n\("  # `(SELECT * FROM ...) AS name (a, b)`.
 )
+_ALIAS_LIST = r"\([nsC](?:,\w)*,?\)"
+_TABLE_ALIAS = re.compile(rf"[ns)](?=A?[ns]{_ALIAS_LIST})")
+_DEFINITION = re.compile(  # Of a CTE, a view, a table or a macro. `N?n` is `NOT MATERIALIZED`.
+    rf"[ns](?:(?P<aliases>{_ALIAS_LIST})|\(\))?A(?:N?n(?=\([(SFk]))?(?=[(SFk])"
+)
+# After `DISTINCT ON (id)`, `*` is a wildcard, and a name such as EXCLUDE can follow it.
+_MULTIPLICATION = re.compile(r"(?<=[n0])\*|\*[0(]")
 _PATTERN_SELECTION = re.compile(r"C\(|\*N?PT?s")
 _KEYWORD_CODES = {
     **dict.fromkeys(("except", "intersect"), "E"),
@@ -54,6 +61,7 @@ class Query:
     created_names: set[str]  # Of the tables and views that the query always creates.
     fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
     positional_names: set[str]  # Of tables whose columns it uses by index, or as a whole row.
+    indexed_names: set[str]  # Those of `positional_names` under an alias list, or beside `#2`.
     column_patterns: set[str]  # The strings in `COLUMNS(...)` and in `* LIKE ...`.
     words: set[str]  # Every name and string, folded. One of them selects a struct's field.
 
@@ -102,8 +110,9 @@ def analyze_query(sql: str) -> Query:
     positional_names = {
         words[it.start(it.lastindex or 0)].lower() for it in _POSITIONAL_USE.finditer(codes)
     }
+    indexed_names = _find_aliased_names(codes, words)
     if "#0" in codes:
-        positional_names = set(map(str.lower, words))
+        indexed_names = set(map(str.lower, words))
     elif _UNATTRIBUTED_POSITIONAL_USE.search(codes):
         positional_names |= _find_expanded_names(codes, words)
     return Query(
@@ -114,7 +123,8 @@ def analyze_query(sql: str) -> Query:
         union_views,
         created_names,
         fallback_names,
-        positional_names,
+        positional_names | indexed_names,
+        indexed_names,
         _find_column_patterns(codes, words),
         set(map(fold_name, words)),
     )
@@ -163,10 +173,43 @@ def _find_expanded_names(codes: str, words: list[str]) -> set[str]:
             has_named_list = has_named_list[:-1] or [False]
         elif code == "C":  # It also expands within a function's arguments.
             has_named_list = [False] * len(has_named_list)
+        elif _MULTIPLICATION.match(codes, index):
+            continue
         elif code in "S*UE;":
             has_named_list[-1] = code == "S"
         elif not has_named_list[-1] and not codes.startswith(".", index + 1):
             names.add(words[index].lower())
+    return names
+
+
+def _find_aliased_names(codes: str, words: list[str]) -> set[str]:
+    """Return the words that may name a table whose columns an alias list renames."""
+    closing_indexes, open_indexes = {}, []
+    for index, code in enumerate(codes):
+        if code == "(":
+            open_indexes.append(index)
+        elif code == ")" and open_indexes:
+            closing_indexes[open_indexes.pop()] = index
+    opening_indexes = {end: start for start, end in closing_indexes.items()}
+    names: set[str] = set()
+    for match in _TABLE_ALIAS.finditer(codes):
+        start, end = opening_indexes.get(match.start(), match.start()), match.end()
+        if words[start].lower() == "by" or words[end].lower() == "between":
+            continue  # A function call, as in `ORDER BY lower(name)`.
+        if codes[start - 1 : start + 1] == "n(":  # A table function or a macro.
+            names.add(words[start - 1].lower())
+        else:
+            names |= _find_expanded_names(codes[start:end], words[start:end])
+    definitions = []
+    for match in _DEFINITION.finditer(codes):
+        name, start = words[match.start()].lower(), match.end()
+        end = closing_indexes.get(start) or f"{codes};".index(";", start)
+        definitions.append((name, _find_expanded_names(codes[start:end], words[start:end])))
+        if match["aliases"] and words[match.start() - 1].lower() not in ("macro", "function"):
+            names.add(name)
+    for name, expanded_names in reversed(definitions):  # A definition precedes its uses.
+        if name in names:
+            names |= expanded_names
     return names
 
 
