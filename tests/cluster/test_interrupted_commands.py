@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from contextlib import suppress
 from datetime import UTC, datetime
 
 import pytest
@@ -15,7 +16,7 @@ from stickystats.cluster.node import check_node_files
 from stickystats.cluster.status import list_nodes
 from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
-from stickystats.runtime.config import load_group_config
+from stickystats.runtime.config import ConfigError, load_group_config, load_node_config
 from stickystats.runtime.net.certificates import find_oldest_issuer, list_fingerprints
 from stickystats.runtime.net.rpc import GroupClient
 from tests.support.file_faults import run_with_fault
@@ -52,6 +53,28 @@ def test_interrupted_init_is_complete_or_can_be_repeated(tmp_path, command, is_k
         assert (directory / "client.toml").exists()
         shutil.rmtree(directory)
     assert call_index > 20
+
+
+def test_repeated_init_deletes_nothing_that_was_usable(tmp_path):
+    directory, refusal_count = tmp_path / "new", 0
+    for call_index in itertools.count():
+        if not run_with_fault(lambda: create_cluster(directory), call_index, True):
+            break
+        usable_directories = []
+        for path in directory.glob("[!.]*/**/*.toml"):
+            try:
+                load_node_config(path) if path.stem == "node" else load_group_config(path.parent)
+            except ConfigError as error:
+                assert "repeat" in str(error)
+                refusal_count += 1
+            else:
+                usable_directories.append(path.parent)
+                (path.parent / "later-data").touch()
+        with suppress(FileExistsError):
+            create_cluster(directory)
+        assert all((path / "later-data").exists() for path in usable_directories)
+        shutil.rmtree(directory)
+    assert refusal_count
 
 
 def test_interrupted_renewal_leaves_every_key_with_its_certificate(tmp_path):

@@ -9,13 +9,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from stickystats.runtime.config import MOVED_LIST_NAME, STAGING_NAME
 from stickystats.runtime.files import lock_directory, write_private_file
 from stickystats.runtime.segment_files import create_directory
 from stickystats.store.manifest import sync_path
 from stickystats.store.presence import is_present
 
-STAGING_NAME = ".incomplete"
-_MOVED_LIST_NAME = "moved"  # While it exists, the entries that it lists are incomplete.
 _IGNORED_NAMES = {"lost+found"}
 
 
@@ -36,11 +35,11 @@ def stage_directory(directory: Path, must_be_empty: bool = True) -> Iterator[Pat
             names = sorted(os.listdir(files))
             if existing := set(names).intersection(os.listdir(directory)):
                 raise FileExistsError(f"{directory / min(existing)} already exists")
-            write_private_file(staging / _MOVED_LIST_NAME, "\n".join(names).encode())
+            write_private_file(staging / MOVED_LIST_NAME, "\n".join(names).encode())
             for name in names:
                 (files / name).rename(directory / name)
             sync_path(directory)
-            (staging / _MOVED_LIST_NAME).unlink()
+            (staging / MOVED_LIST_NAME).unlink()
         except BaseException:
             _discard_staged_files(directory)
             if is_new:
@@ -59,7 +58,7 @@ def discard_incomplete_files(directory: Path) -> None:
 
 def _discard_staged_files(directory: Path) -> None:
     staging = directory / STAGING_NAME
-    if is_present(moved_list := staging / _MOVED_LIST_NAME):
+    if is_present(moved_list := staging / MOVED_LIST_NAME):
         for name in set(moved_list.read_text().splitlines()).intersection(os.listdir(directory)):
             (directory / name).rename(staging / "files" / name)
         sync_path(directory)

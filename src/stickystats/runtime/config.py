@@ -16,6 +16,8 @@ CONFIG_FORMAT = 1
 COORDINATOR_GROUP = "coordinator"
 NODE_CONFIG_NAME = "node.toml"
 GROUP_CONFIG_NAME = "group.toml"
+STAGING_NAME = ".incomplete"
+MOVED_LIST_NAME = "moved"  # While STAGING_NAME has it, the entries that it lists are incomplete.
 
 Role = Literal["site", "coordinator"]
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
@@ -166,6 +168,17 @@ def write_config(config_path: Path, config: NodeConfig | GroupConfig) -> Path:
     return write_private_file(config_path, content.encode())
 
 
+def _check_complete(path: Path) -> None:
+    """Refuse a file that the repeat of an interrupted `stage_directory` would delete."""
+    for directory in path.parents[:3]:  # Up to the cluster's directory.
+        try:
+            names = (directory / STAGING_NAME / MOVED_LIST_NAME).read_text().splitlines()
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        if path.relative_to(directory).parts[0] in names:
+            raise ValueError(f"the command that created {directory} was interrupted; repeat it")
+
+
 def _load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     directory = path.resolve().parent
 
@@ -173,6 +186,7 @@ def _load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         return Path(os.path.normpath(directory / value))
 
     try:
+        _check_complete(path.resolve())
         fields = tomllib.loads(path.read_text(encoding="utf-8"))
         config_format = fields.pop("format", None)
         if config_format != CONFIG_FORMAT:
