@@ -11,6 +11,7 @@ from stickystats.cluster.backup import create_backup, restore_backup
 from stickystats.cluster.status import list_nodes
 from stickystats.query.schema import parse_schema
 from stickystats.runtime.net.rpc import RpcError
+from stickystats.store.manifest import MANIFEST_NAME
 from tests.faults.relay import route_through_relays
 from tests.support import ages
 from tests.support.network import run_command, wait_until
@@ -99,6 +100,19 @@ def test_replacing_the_rows_of_earlier_snapshots_keeps_the_current_one(network):
     assert "unchanged: s3" in run_site_command(network, "publish", *options).stdout
     run_site_command(network, "publish", *options, "--make-current")
     assert ages.request_new_counts(network)[SITE] == ("s1", 10)
+
+
+def test_replacing_damaged_rows_beside_an_intact_manifest_keeps_the_current_snapshot(network):
+    store_directories = list((network.directory / SITE).glob("*/data/stores/*"))
+    ages.publish_rows(network, SITE, "s2", 12)
+    for directory in store_directories:
+        for path in directory.iterdir():
+            if path.name != MANIFEST_NAME:
+                path.write_bytes(bytes(value ^ 1 for value in path.read_bytes()))
+    with pytest.raises(ValueError, match="would retire the current snapshot, s2"):
+        ages.publish_rows(network, SITE, "s1", 10, retire_previous=True)
+    ages.publish_rows(network, SITE, "s1", 10)
+    assert ages.request_new_counts(network)[SITE] == ("s2", 12)
 
 
 def test_store_that_outlived_its_publication_is_used_and_erased(network):

@@ -21,6 +21,7 @@ from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.site.server.methods import DatasetStatus, LedgerEntry
+from stickystats.site.server.store_sync import LIST_TIMEOUT_S
 from stickystats.site.server.transfer import UploadCallback
 from stickystats.site.state import commands
 from stickystats.site.state.administration import OVERTAKEN_PUBLICATION, check_snapshot_id
@@ -284,7 +285,15 @@ def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> b
     bound = status.snapshots.get(key.snapshot)
     if bound is None or key.snapshot == status.current_snapshot:
         return False
-    return bound.is_repair_expected or _read_row_count(client, key) is None
+    return bound.is_repair_expected or not _has_intact_store(client, key)
+
+
+def _has_intact_store(client: StewardClient, key: StoreKey) -> bool:
+    while True:
+        listings = client.call_replicas(methods.ListStoreFiles(key), LIST_TIMEOUT_S).values()
+        is_intact = any(isinstance(listing, dict) and listing for listing in listings)
+        if is_intact or "verifying" not in listings:
+            return is_intact
 
 
 def _submit_publication(

@@ -1,0 +1,14 @@
+# Repairing a damaged earlier snapshot made it current
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A data file of an earlier snapshot was damaged on every replica. The steward published it again, as the status
+said. It became current, and a count was 1,000 instead of 1,500.
+
+**Cause.** `site publish` took a readable manifest as proof of intact rows, and so took the repair for a deliberate return.
+
+**Fix.** It asks every replica to verify the store, and only restores the rows unless one has them intact.
+
+**Test.** `test_replacing_damaged_rows_beside_an_intact_manifest_keeps_the_current_snapshot` in `tests/recovery/test_site_backups.py`.
+
+**Cost.** Publishing an earlier snapshot waits up to 10 s for a replica that does not answer.
