@@ -15,3 +15,6 @@ join with `7` counted nobody. Both are now traced.
 `tests/store/test_sql_open_issues.py`.
 
 **Limit.** `ADD COLUMN` with a computed default is refused with DuckDB's error, since DuckDB cannot serialise its plan.
+
+**Open.** With DuckDB 2.0.1, a generated column that only calls a parser is refused, as it was before this fix: the plan wraps
+its expression in a cast. `test_generated_column_with_only_a_parser_loads` is an expected failure. No fix was tried.

@@ -100,6 +100,9 @@ def test_marker_in_two_columns_of_one_side_of_a_join_needs_no_option(load_query)
     "condition",
     [
         "coalesce(v, 'I10') = 'I10'",
+        "coalesce(v, 'Septic') ILIKE 'sep%'",
+        "coalesce(v, '') LIKE 'N_L%'",
+        "coalesce(v, 'none known') IN ('sepsis', 'none known')",
         "coalesce(v, '') IN ('', 'I10')",
         "coalesce(v, 'I' || id) LIKE 'I1%'",
         "coalesce(v, 'I10', '') LIKE 'I1%'",
@@ -123,7 +126,6 @@ def test_no_marker_matches_a_constant_with_a_nonzero_digit():
     assert not re.search("[1-9]", "".join(COMMON_NULL_TOKENS))
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="only a digit excludes every marker")
 def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
     sql = FLAG_QUERY.format("coalesce(v, '') LIKE 'sep%'")
     assert load_query(sql, create_table(["sepsis", "NULL"])) == [10, 0]
@@ -201,6 +203,7 @@ UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="
             "SELECT t.id FROM t JOIN t AS u ON t.w IS NOT DISTINCT FROM u.w", 4, marks=UNTRACED
         ),
         pytest.param("SELECT DISTINCT id, lag(v) OVER () FROM t", 1, marks=UNTRACED),
+        pytest.param("SELECT DISTINCT *, nullif(w, 'NA') FROM t", 1, marks=UNTRACED),
     ],
 )
 def test_marker_is_not_distinct_from_null(load_query, subquery, expected_count):

@@ -478,3 +478,9 @@ def test_failed_check_and_generated_comparison_are_refused(tmp_path, definition,
     sql = f"CREATE TABLE u (id TEXT, v TEXT, {definition}); INSERT INTO u (id, v) FROM t; FROM u"
     with pytest.raises(LoadError, match=message):
         load_query(tmp_path, sql, {"t.csv": "id,v\n1,7\n"}, ())
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the plan wraps the parser in a cast")
+def test_generated_column_with_only_a_parser_loads(tmp_path):
+    sql = "CREATE TABLE u (id TEXT, v TEXT, x AS (parse_integer(v))); INSERT INTO u FROM t; FROM u"
+    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,7\n"}, ()) == [7]

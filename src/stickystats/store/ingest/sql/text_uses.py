@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
+from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.units import ColumnType
 from stickystats.store.ingest.sql.origins import (
     OPERAND_FIELDS,
@@ -551,6 +552,7 @@ def _find_marker_independent_child(node: Node) -> Node | None:
 
     `try_cast(nullif(x, '') AS INT)` converts a marker as `try_cast(x AS INT)` does.
     In `coalesce(x, '') LIKE 'E11%'`, neither the default nor any marker has a digit from 1 to 9.
+    In `coalesce(x, '') LIKE 'sep%'`, neither contains `sep`.
     """
     if node.get("type") == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(get_type(node)["id"]):
         case = next(iterate_operands(node))
@@ -566,11 +568,20 @@ def _find_marker_independent_child(node: Node) -> Node | None:
     operand, *others = list(iterate_operands(node)) or [{}]  # A column's definition has a name too.
     if operand.get("type") != "OPERATOR_COALESCE" or len(operand["children"]) != 2:
         return None
-    has_digits = [
-        bool(re.search("[1-9]", it)) if isinstance(it, str) else None
-        for it in map(get_constant, [operand["children"][1], *others])
-    ]
-    return operand if has_digits[0] is False and all(has_digits[1:]) else None
+    default, *patterns = map(get_constant, [operand["children"][1], *others])
+    if not isinstance(default, str) or re.search("[1-9]", default):
+        return None
+    is_independent = all(isinstance(it, str) and _excludes_markers(it, default) for it in patterns)
+    return operand if is_independent else None
+
+
+def _excludes_markers(pattern: str, default: str) -> bool:
+    """Return whether `pattern` requires a digit or a word that `default` and every marker lack."""
+    if re.search("[1-9]", pattern):
+        return True
+    texts = " ".join([default.lower(), *COMMON_NULL_TOKENS])
+    words = re.findall("[A-Za-z]+", pattern)
+    return default.isascii() and any(it.lower() not in texts for it in words)
 
 
 def _list_nulled_dates(node: Node) -> list[str]:
