@@ -22,6 +22,7 @@ no longer counts: `test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_r
 **Cost.** Each later repair reports a commit of the lost time too, also if it was never published, until its request is sent again
 with the same network snapshot. If that is impossible, as after a retirement, every repair exits 1.
 
-**Open.** Another tester (a model) then restored the coordinator once more, to a backup from before that request. That backup
-lacks the record of the reopened attempt, so the repair exits 0 and the release is 404. The last test has an expected failure for
-it. No fix was tried.
+**Third regression.** Another tester (a model) then restored the coordinator once more, to a backup from before that request. That
+backup lacked `reopened_attempts`, so the repair exited 0 and the release was 404. The coordinator now sends the last attempt number
+from before its rollback, and the site stores it in its `time_unaccounted` event. A vote on an attempt up to that number does not
+count. The last test shows it with `is_restored`. It cost one optional field in three messages and in `CheckCoordinator`.

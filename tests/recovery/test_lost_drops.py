@@ -35,24 +35,35 @@ def drop_site(network):
     wait_until(lambda: approve_all(network.directory / SITE) or is_drop_active(network))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the lost release had a larger roster's cost"
-)
 def test_margin_is_not_charged_again_before_the_repair(network, tmp_path):
     statistics = [{"kind": "count", "margin": 10}]
     with restore_coordinator_on_exit(network, tmp_path):
         network.kill_node(f"{DROPPED_SITE}-r1")
         network.request_release(statistics, wait_s=0)
         drop_site(network)
-        expected_id = network.request_release(statistics).json()["id"]
+        expected = network.request_release(statistics)
+        assert expected.status == 200
+        expected_charge = network.get_budget(SITE)["charged"]
     drop_site(network)
-    assert network.request_release(statistics).json()["id"] == expected_id
+    response = network.request_release(statistics)
+    assert response.status == 503 and "reconcile --repair" in response.json()["detail"]
+    run_command("cluster", "reconcile", network.directory, "--repair")
+    wait_until(lambda: network.request_release(statistics).status != 503)
+    assert network.request_release(statistics).body == expected.body
+    assert network.get_budget(SITE)["charged"] == expected_charge
+    wait_until(lambda: network.request_release([{"kind": "count", "margin": 40}]).status == 200)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no site can tell it from a withdrawn proposal"
-)
-def test_drop_that_no_site_has_heard_of_is_recovered(network, tmp_path, monkeypatch):
+def test_margin_needs_no_repair_if_the_restore_lost_no_charge(network, tmp_path):
+    with restore_coordinator_on_exit(network, tmp_path):
+        drop_site(network)
+    drop_site(network)
+    assert network.request_release([{"kind": "count", "margin": 10}]).status == 200
+
+
+def test_repair_reports_a_drop_whose_activation_no_site_has_recorded(
+    network, tmp_path, monkeypatch
+):
     is_open, call_leader = threading.Event(), StewardClient.call_leader
 
     def call_with_closed_relay(client, request):
@@ -73,5 +84,8 @@ def test_drop_that_no_site_has_heard_of_is_recovered(network, tmp_path, monkeypa
             wait_until(lambda: is_drop_active(network))
             network.kill_node(f"{SITE}-r1")
             is_open.set()
+        result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+        assert result.returncode == 1 and "the operator must repeat it" in result.stdout
+        drop_site(network)
         run_command("cluster", "reconcile", network.directory, "--repair")
         assert list(ages.request_new_counts(network)) == [SITE]

@@ -198,12 +198,7 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
         assert network.get_budget(SITE)["charged"] == "1"
 
 
-FORGOTTEN_REOPENING = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an earlier backup lacks `reopened_attempts`"
-)
-
-
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=FORGOTTEN_REOPENING)])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(
     create_network, tmp_path, is_restored
 ):

@@ -300,6 +300,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
     cold_start_id: CallId = b""  # Set until the coordinator has checked itself against its sites.
     site_rollback_id: CallId = b""  # `Status.rollback_id` of the site's latest status.
+    rollback_attempt: Number = 0  # The last attempt that started before `rollback_id` changed.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -405,6 +406,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     rollback_id: CallId = b""  # As in `Acknowledgement`.
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
+    rollback_attempt: Number = 0  # As in `Acknowledgement`.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

@@ -82,6 +82,7 @@ class CommitPage(Message, frozen=True):
     next_sequence: Number | None
     has_lost_time: bool = False  # The site can have made commits that its audit trail lacks.
     lost_time_sequence: Number = 0  # Of the last event on this page that records lost time.
+    lost_time_attempt: Number = 0  # The highest `rollback_attempt` of such events on this page.
 
 
 class ReadVotes(Message, frozen=True, tag=6):

@@ -281,6 +281,7 @@ class Coordinator:
                 message.query_id,
                 is_last=problems is not None,
                 rollback_id=self.machine.state.rollback_id,
+                rollback_attempt=self.machine.state.last_unrecorded_attempt,
                 problems=problems or (),
             )
             self._history_pages.append((peer, encode(page)))
@@ -452,7 +453,11 @@ class Coordinator:
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
                 page = read_history(self.machine, link.name, position, query, self.driver)
-                page = replace(page, rollback_id=self.machine.state.rollback_id)
+                page = replace(
+                    page,
+                    rollback_id=self.machine.state.rollback_id,
+                    rollback_attempt=self.machine.state.last_unrecorded_attempt,
+                )
                 self._history_pages.append((peer, encode(page)))
 
         # A repair ends with a query, and quotas are then exact before the site's next status.
@@ -496,6 +501,7 @@ class Coordinator:
                     rollback_id=state.rollback_id,
                     cold_start_id=get_cold_start_id(state),
                     site_rollback_id=link.rollback_id,
+                    rollback_attempt=state.last_unrecorded_attempt,
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):

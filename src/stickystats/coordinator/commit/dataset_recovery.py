@@ -62,6 +62,31 @@ class DatasetRecovery:
                 yield from self._recover_roster(name, roster_id, was_active=True)
                 self._report_absent_members(name, roster_id)
             yield from self._recover_unused_rosters(name, joined)
+            self._report_lost_proposal(name, joined.roster_versions, roster_id)
+
+    def _report_lost_proposal(
+        self, name: str, pinned: dict[bytes, int], recovered_id: bytes | None
+    ) -> None:
+        """Report a roster in `pinned` that the lost entries proposed, and may have activated.
+
+        `recovered_id` is the result of `_find_active_roster`.
+        """
+        dataset, rollback = self._state.datasets[name], self._state.rollback
+        if rollback is None or name in rollback.changed_rosters:
+            return
+        known_ids = filter(None, (dataset.roster_id, dataset.proposed_roster_id))
+        known_versions = [self._archive.get_roster(item).version for item in known_ids]
+        known_version = max(*known_versions, pinned[recovered_id] if recovered_id else 0)
+        if any(
+            version > known_version and roster_id not in rollback.obsolete_roster_ids
+            for roster_id, version in pinned.items()
+        ):
+            self._run.add_problem(
+                f"an approved roster change of {name!r} is not recovered: {self._site} has no "
+                "record of its activation, so the operator must repeat it if `network status` "
+                "lacks it and it was not withdrawn",
+                is_incomplete=False,
+            )
 
     def _report_absent_members(self, name: str, roster_id: bytes) -> None:
         """A recovered roster is proposed only if each member's view shows its approval."""

@@ -80,6 +80,8 @@ class ReleaseRecovery:
         self._scanned_sites: set[str] = set()  # Those whose events `_unpublished` has.
         # By site whose audit trail can lack commits: it lacks none after this sequence.
         self._lost_time_sequences: dict[str, int] = {}
+        # By such a site: the last attempt that was started before it recorded its lost time.
+        self._lost_time_attempts: dict[str, int] = {}
         self._uncertain_counts: Counter[str] = Counter()  # By site that can have lost the commit.
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
@@ -136,6 +138,9 @@ class ReleaseRecovery:
                     self._lost_time_sequences[site] = max(
                         page.lost_time_sequence, self._lost_time_sequences.get(site, 0)
                     )
+                    self._lost_time_attempts[site] = max(
+                        page.lost_time_attempt, self._lost_time_attempts.get(site, 0)
+                    )
             cursors = {site: it.next_sequence for site, it in pages.items() if it.next_sequence}
         self._scanned_sites.update(sites)
 
@@ -145,10 +150,12 @@ class ReleaseRecovery:
         is_aborted = (lost.release.release_id, attempt) in self._unpublished
         missing_sites = set(lost.network.record.sites) - lost.commits.keys()
         # A site can vote again on a reopened attempt that it committed in its lost time.
+        # Another restore can lose `reopened_attempts`, so the site's own bound applies too.
         is_reopened = attempt in self._machine.state.reopened_attempts
         vote_sequences = {} if is_reopened else lost.vote_sequences
         return not is_aborted and all(
             vote_sequences.get(site, 0) <= self._lost_time_sequences.get(site, -1)
+            or attempt <= self._lost_time_attempts.get(site, -1)
             for site in missing_sites
         )
 

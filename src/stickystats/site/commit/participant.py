@@ -351,8 +351,8 @@ class Participant:
             expected_id = None
             if isinstance(message, messages.Acknowledgement):
                 expected_id = message.site_rollback_id
-            time_ms = self._get_time_ms()
-            self._propose(commands.CheckCoordinator(time_ms, rollback_id, is_final, expected_id))
+            fields = (rollback_id, is_final, expected_id, message.rollback_attempt)
+            self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -106,17 +106,18 @@ class HistoryReader:
 
     def _list_commits(self, start_sequence: int) -> recovery.CommitPage:
         events: list[recovery.AttemptEvent] = []
-        size_bytes = lost_time_sequence = 0
+        size_bytes = lost_time_sequence = lost_time_attempt = 0
         has_lost_time = self._machine.state.has_lost_time
         for index, (sequence, _, encoded) in enumerate(self._machine.audit.scan(start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
                 return recovery.CommitPage(
-                    tuple(events), sequence, has_lost_time, lost_time_sequence
+                    tuple(events), sequence, has_lost_time, lost_time_sequence, lost_time_attempt
                 )
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
             if event.kind == LOST_TIME_KIND:
                 lost_time_sequence = sequence
+                lost_time_attempt = max(lost_time_attempt, event.attempt)
             is_commit = event.kind in ("commit", RESTORED_KIND)
             if (is_commit or event.kind in ("prepare", UNPUBLISHED_KIND)) and event.release_id:
                 events.append(
@@ -131,7 +132,9 @@ class HistoryReader:
                         restricted_ids=event.restricted_ids,
                     )
                 )
-        return recovery.CommitPage(tuple(events), None, has_lost_time, lost_time_sequence)
+        return recovery.CommitPage(
+            tuple(events), None, has_lost_time, lost_time_sequence, lost_time_attempt
+        )
 
     def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
         requests, size_bytes = [], 0

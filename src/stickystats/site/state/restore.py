@@ -102,7 +102,9 @@ class Restoration:
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
                 detail = "the coordinator was rolled back too"
-                self._audit.append(AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail))
+                self._audit.append(
+                    AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail, entry.rollback_attempt)
+                )
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 self._set_policy(name, policy)

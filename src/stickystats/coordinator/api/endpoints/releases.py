@@ -9,6 +9,12 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cache import SizedCache
+from stickystats.coordinator.api.lost_releases import (
+    LOST_RELEASE_DETAIL,
+    Accounts,
+    find_unreconciled_accounts,
+    may_repeat_lost_release,
+)
 from stickystats.coordinator.api.messages import (
     MAX_INLINE_DOCUMENT_BYTES,
     ApiRequest,
@@ -140,17 +146,19 @@ class ReleaseHandlers:
         """
         if request.is_body_cached:
             return None
+        unreconciled_accounts = find_unreconciled_accounts(self._backend.machine.state)
         try:
             command, parsed = await self._parser.build_command(caller, request, key)
             if self._find_saved_release(command, parsed) is not None:
                 return None
         except (Refused, InvalidRequest):
             return None
-        return await self._submit_request(caller, command, parsed, request)
+        return await self._submit_request(caller, command, parsed, request, unreconciled_accounts)
 
     async def _admit_request(self, caller: Caller, request: ApiRequest, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
         for _ in range(MAX_SCHEMA_RETRIES):
+            unreconciled_accounts = find_unreconciled_accounts(self._backend.machine.state)
             command, parsed = await self._parser.build_command(caller, request, key)
             if (release_id := self._find_saved_release(command, parsed)) is not None:
                 if request.call is not None and key is None and parsed.pinned_id is None:
@@ -160,9 +168,10 @@ class ReleaseHandlers:
                 if request.is_body_cached:
                     self._discount_repeat(caller, release_id)
                 return release_id
-            if (
-                release_id := await self._submit_request(caller, command, parsed, request)
-            ) is not None:
+            release_id = await self._submit_request(
+                caller, command, parsed, request, unreconciled_accounts
+            )
+            if release_id is not None:
                 return release_id
         raise Problem("unavailable", "the dataset's schema changed during the request")
 
@@ -171,11 +180,28 @@ class ReleaseHandlers:
             self._authenticator.discount_repeat(caller)
 
     async def _submit_request(
-        self, caller: Caller, command: Admit, parsed: ParsedBody, request: ApiRequest
+        self,
+        caller: Caller,
+        command: Admit,
+        parsed: ParsedBody,
+        request: ApiRequest,
+        unreconciled_accounts: Accounts,
     ) -> bytes | None:
-        """As `_submit_command`, with one entry of expanded definitions per analyst at a time."""
+        """As `_submit_command`, with one entry of expanded definitions per analyst at a time.
+
+        `unreconciled_accounts` was read before `command` was built.
+        """
         if self._backend.machine.state.outdated_sites:
             await self._wait_for_site_views(command, parsed, get_wait_s(request))
+        machine = self._backend.machine
+        if (
+            not parsed.is_pooled
+            and may_repeat_lost_release(machine, command, unreconciled_accounts)
+            and not self._is_saved_or_open(command, parsed)
+        ):
+            if may_repeat_lost_release(machine, command, find_unreconciled_accounts(machine.state)):
+                raise Problem("unavailable", LOST_RELEASE_DETAIL)
+            return None  # A repair may have recovered the release since `command` was built.
         if not parsed.is_expanded(len(request.body)):
             return await self._submit_command(caller, command, parsed, request.call)
         if (binding := self._create_key_binding(command, parsed)) is None:
