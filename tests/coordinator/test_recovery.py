@@ -84,6 +84,8 @@ def test_withdrawn_proposal_is_not_activated(coordinator):
         [approval] = coordinator.list_approvals("site-a")
         coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES))
         coordinator.sites["site-a"].submit(approval.create_command(None))
+    [problem] = coordinator.recover_history()
+    assert "site-a has no record of its activation" in problem
     assert coordinator.recover_history() == []
     assert coordinator.dataset.roster_id == get_roster_id(ROSTER)
 

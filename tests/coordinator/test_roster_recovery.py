@@ -39,6 +39,8 @@ def test_repair_recovers_an_approved_roster_without_proposing_it():
         coordinator.apply_command(commands.ProposeRoster(DATASET, ("site-a", "site-b")))
         coordinator.approve_offers("site-a")
         roster_id = coordinator.dataset.proposed_roster_id
+    [problem] = coordinator.recover_history()
+    assert "site-a has no record of its activation" in problem
     assert not coordinator.recover_history()
     assert coordinator.machine.archive.find_roster(roster_id) is not None
     assert roster_id not in (coordinator.dataset.roster_id, coordinator.dataset.proposed_roster_id)
