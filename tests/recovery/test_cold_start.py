@@ -69,10 +69,7 @@ def wait_for_lost_charges(network):
     wait_until(lambda: "lacks charges that site-02" in run_command(*command).stdout)
 
 
-XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rollback is undetected")
-
-
-@pytest.mark.parametrize("is_report_last", [False, pytest.param(True, marks=XFAIL)])
+@pytest.mark.parametrize("is_report_last", [False, True])
 def test_site_that_the_lost_time_added_to_a_roster_shows_the_rollback(network, is_report_last):
     change_roster(network, [], ["site-02"])
     rollbacks = [copy_disks(network, group) for group in ("site-01", "coordinator")]

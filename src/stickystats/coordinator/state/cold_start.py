@@ -4,6 +4,9 @@ Their disks may be old copies, which lack revocations and charges. Until each si
 what it knows, or the operator's `ConfirmSites`, no administrator's write or invitation is accepted.
 A new request is *provisional*: it is logged, but gets no attempt until its own sites have reported.
 A read or a revocation waits only briefly.
+
+Nothing waits for a site that is in no roster, but lost entries may have added it to one. So its
+check stays open as `nonmember_check`, and rebooted sites keep their own checks open until it ends.
 """
 
 from collections.abc import Callable, Iterable
@@ -41,6 +44,7 @@ SKIPPED_SITES_MESSAGE = (
 
 
 def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
+    state.cold_start, state.nonmember_check = state.get_open_check(), None
     if state.cold_start is None or state.cold_start.has_rollback_id:
         state.cold_start = ColdStart(entry.cold_start_id, [])
     state.cold_start.cold_start_id = entry.cold_start_id
@@ -48,7 +52,7 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
 
 
 def is_site_unchecked(state: CoordinatorState, site: str) -> bool:
-    return state.cold_start is not None and site in state.cold_start.unchecked_sites
+    return (check := state.get_open_check()) is not None and site in check.unchecked_sites
 
 
 def list_skipped_sites(state: CoordinatorState, command: Command) -> list[str]:
@@ -94,11 +98,11 @@ def confirm_requesters(state: CoordinatorState, request: Request, sites: Iterabl
 
 
 def count_unchecked_sites(state: CoordinatorState) -> int:
-    return 0 if state.cold_start is None else len(state.cold_start.unchecked_sites)
+    return 0 if (check := state.get_open_check()) is None else len(check.unchecked_sites)
 
 
 def get_cold_start_id(state: CoordinatorState) -> bytes:
-    return b"" if state.cold_start is None else state.cold_start.cold_start_id
+    return b"" if (check := state.get_open_check()) is None else check.cold_start_id
 
 
 def has_lost_progress(state: CoordinatorState, status: Status) -> bool:
@@ -121,7 +125,7 @@ def has_lost_progress(state: CoordinatorState, status: Status) -> bool:
 def check_site(state: CoordinatorState, entry: CheckSite) -> None:
     if entry.cold_start_id != get_cold_start_id(state) or not is_site_unchecked(state, entry.site):
         return
-    cold_start = state.cold_start
+    cold_start = state.get_open_check()
     assert cold_start is not None
     cold_start.unchecked_sites.remove(entry.site)
     has_lost_attempt = entry.has_lost_progress or any(
@@ -142,11 +146,12 @@ def list_awaited_sites(state: CoordinatorState, get_roster: Callable[[bytes], Ro
 
 
 def update_cold_start(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> None:
-    """A site in no roster is checked until the end, since lost entries may have added it to one."""
-    if (cold_start := state.cold_start) is None:
+    """End the cold start once every member has reported, and keep the other sites' check open."""
+    if (cold_start := state.get_open_check()) is None:
         return
     cold_start.unchecked_sites = [
         site for site in cold_start.unchecked_sites if state.sites[site].authority
     ]
-    if not list_awaited_sites(state, get_roster):
-        state.cold_start = None
+    if state.cold_start is None or not list_awaited_sites(state, get_roster):
+        is_undecided = bool(cold_start.unchecked_sites) and not cold_start.has_rollback_id
+        state.cold_start, state.nonmember_check = None, cold_start if is_undecided else None

@@ -82,9 +82,11 @@ class CoordinatorMachine:
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
         unchecked_count = cold_start.count_unchecked_sites(self.state)
+        had_cold_start = self.state.cold_start is not None
         self._apply_entry(entry)
         cold_start.update_cold_start(self.state, self.archive.get_roster)
-        if cold_start.count_unchecked_sites(self.state) < unchecked_count:
+        has_cold_start_ended = had_cold_start and self.state.cold_start is None
+        if has_cold_start_ended or cold_start.count_unchecked_sites(self.state) < unchecked_count:
             self.admission.retry_waiting()
             if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
                 self._refresh_datasets()

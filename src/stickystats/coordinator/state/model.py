@@ -342,6 +342,11 @@ class CoordinatorState(msgspec.Struct):
     # Those that were open at a rollback or a cold start. Lost entries can have published them.
     reopened_attempts: dict[int, None] = {}
     unrecovered_charges: dict[str, dict[str, int]] = {}  # By site, then dataset; see that module.
+    # What remains of `cold_start` while only sites that are in no roster have yet to report.
+    nonmember_check: ColdStart | None = None
+
+    def get_open_check(self) -> ColdStart | None:
+        return self.cold_start or self.nonmember_check
 
     def predates_rollback(self, request: Request) -> bool:
         """Return whether entries that a rollback lost can have ended `request`."""

@@ -42,8 +42,8 @@ def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
         state.last_unrecorded_attempt = state.last_attempt
     incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
     base = (incarnation + entry.step) << COUNTER_BITS
-    if state.cold_start is not None:
-        state.cold_start.skipped_ranges.append((state.last_attempt, base))
+    if (check := state.get_open_check()) is not None:
+        check.skipped_ranges.append((state.last_attempt, base))
     state.last_attempt = base
     state.incarnation_term = max(state.incarnation_term, entry.term)
     state.rules_version = max(state.rules_version, entry.rules_version)

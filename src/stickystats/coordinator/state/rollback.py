@@ -61,7 +61,7 @@ def confirm_sites(state: CoordinatorState, confirmation: ConfirmSites) -> None:
         with track_revocations(state, command):
             remove_site(state, command, ())
     if not is_repeat:
-        state.cold_start = None
+        state.cold_start = state.nonmember_check = None
     if state.rollback is not None:
         state.rollback.are_sites_suspended = False
 
@@ -96,8 +96,8 @@ def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.last_unrecorded_attempt = state.last_attempt
     record_reopened_attempts(state)
     state.outdated_sites = list(state.sites)
-    if state.cold_start is not None:
-        state.cold_start.has_rollback_id = True
+    if (check := state.get_open_check()) is not None:
+        check.has_rollback_id = True
     if state.rollback is not None:
         state.rollback.needs_id = False
 

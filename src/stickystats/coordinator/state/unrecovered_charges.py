@@ -41,5 +41,6 @@ def is_report_missing(state: CoordinatorState, sites: Sequence[str]) -> bool:
     """Return whether any of `sites` has yet to report its charges after a possible rollback."""
     if state.rollback is not None and state.rollback.needs_id:
         return True
-    awaited = state.outdated_sites + (state.cold_start.unchecked_sites if state.cold_start else [])
+    check = state.get_open_check()
+    awaited = state.outdated_sites + (check.unchecked_sites if check else [])
     return bool(awaited) and not set(awaited).isdisjoint(sites)
