@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state.archive import RefusedRelease, Saved
-from stickystats.coordinator.state.commands import CreateAnalyst
+from stickystats.coordinator.state.commands import CreateAnalyst, Refuse
 from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
 from stickystats.site.state.commands import UpdatePolicy
@@ -134,3 +134,18 @@ def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes):
     assert len(log.requests) >= (6144 if size_bytes == 1 else 75)
     for name in ("ada", ADMINISTRATOR):
         assert log.admit_names([name], name).refusal is None
+
+
+def test_refused_retry_releases_only_its_own_key(log):
+    for name in ("ada", "bob"):
+        release_id = log.admit_names(["count"], name, idempotency_key="key").release_id
+    log.update_policy("site-a", blocked_analysts=("ada",))
+    attempt, refusal = log.requests[release_id].attempt, Refusal("site_policy", "")
+    log.apply_entry(Refuse(release_id, attempt, {}, refusal, (), is_personal=True))
+    assert log.admit_names(["count"], "ada", idempotency_key="key").refusal.code == "site_policy"
+    log.update_policy("site-a", blocked_analysts=())
+    log.publish_release(release_id)
+    assert log.machine.admission.ledger.quotas.get_account("ada", DATASET).charged == 0
+    assert log.admit_names(["other"], "ada", idempotency_key="key").refusal is None
+    conflict = log.admit_names(["other"], "bob", idempotency_key="key")
+    assert conflict.refusal.code == "idempotency_conflict"

@@ -26,7 +26,11 @@ from stickystats.coordinator.state.commands import (
     SaveDocumentPart,
 )
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
-from stickystats.coordinator.state.idempotency import check_idempotency_key, move_redirected_key
+from stickystats.coordinator.state.idempotency import (
+    check_idempotency_key,
+    move_redirected_key,
+    release_retried_key,
+)
 from stickystats.coordinator.state.ledger import Demand, Ledger
 from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
@@ -420,8 +424,9 @@ class Admission:
         return is_sweeping and self.supersession.needs_dropped_site(request)
 
     def _join_or_open_request(self, request: Request, command: Admit) -> Request:
+        existing = self._state.requests.get(request.release_id)
         try:
-            if (existing := self._state.requests.get(request.release_id)) is not None:
+            if existing is not None:
                 self._join_request(existing, request, command)
                 return existing
             self._open_request(request, command)
@@ -429,6 +434,8 @@ class Admission:
             error.refusal = add_earlier_release(self._state, self._archive, request, error.refusal)
             if error.refusal.code not in RETRYABLE_CODES:
                 move_redirected_key(self._archive, command, None)
+                if self._state.rules_version:
+                    release_retried_key(self._archive, command, existing)
             raise
         return request
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
-from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.model import Refused, Request
 from stickystats.query.identity import hash_fields
 
 
@@ -43,6 +43,17 @@ def move_redirected_key(archive: Archive, command: Admit, key_group: int | None)
     if (record := archive.get_idempotency(idempotency_id)) is not None:
         moved = None if key_group is None else replace(record, key_group=key_group)
         archive.put_idempotency(idempotency_id, moved)
+
+
+def release_retried_key(archive: Archive, command: Admit, request: Request | None) -> None:
+    """Release the bound key of a refused `command`. `request` stays open for other analysts."""
+    if command.idempotency_key is None:
+        return
+    idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
+    if archive.get_idempotency(idempotency_id) is not None:
+        archive.put_idempotency(idempotency_id, None)
+        if request is not None and idempotency_id in request.idempotency_keys:
+            request.idempotency_keys.remove(idempotency_id)
 
 
 def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:
