@@ -87,7 +87,6 @@ def test_oversized_report_of_charges_is_not_logged():
     assert not state.outdated_sites
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report has commits in progress")
 def test_commit_of_a_pending_release_does_not_count_against_another_quota():
     coordinator = RestorableCoordinator()
     coordinator.apply_command(commands.CreateAnalyst("ben", b"ben"))
@@ -97,7 +96,21 @@ def test_commit_of_a_pending_release_does_not_count_against_another_quota():
         coordinator.settle_messages()
     while coordinator.machine.state.outdated_sites:
         coordinator.exchange_messages(100)
-    assert request_count(coordinator, 1, "ben").refusal is None
+    assert coordinator.read_document(request_count(coordinator, 1, "ben").release_id)
+
+
+def test_reservation_of_a_pending_release_does_not_hide_a_lost_charge():
+    coordinator = RestorableCoordinator()
+    coordinator.apply_command(commands.CreateAnalyst("ada", b"ada"))
+    coordinator.apply_command(commands.SetQuota("ada", {DATASET: "0.1"}))
+    coordinator.submit(create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1]))
+    with coordinator.roll_back_on_exit(silent_site=SITES[-1]):
+        request_count(coordinator, 1)
+    while coordinator.machine.state.outdated_sites:
+        coordinator.exchange_messages(100)
+    outcome = request_count(coordinator, 2)
+    refusal = outcome.refusal or coordinator.machine.get_release(outcome.release_id).refusal
+    assert refusal.code == "quota_exceeded"
 
 
 def test_request_that_waits_in_the_backup_is_not_reserved_before_the_sites_report():

@@ -40,8 +40,10 @@ from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
 from stickystats.coordinator.state.rollback import is_override_unrecorded
 from stickystats.coordinator.state.unrecovered_charges import (
+    get_bounds,
     measure_unrecovered_charges,
-    select_lower_amounts,
+    merge_bounds,
+    subtract_pending_charges,
 )
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
@@ -423,10 +425,16 @@ class Coordinator:
             or (position is not None and status.ledger_sequence < position.sequence)
         ):
             return
-        amounts = measure_unrecovered_charges(state, site, status.charged)
-        if is_outdated or select_lower_amounts(logged, amounts) != logged:
-            charges = {name: format_amount(amount) for name, amount in amounts.items()}
-            entry = commands.ConfirmView(state.rollback_id, site, status.event_number, charges)
+        upper = measure_unrecovered_charges(state, site, status.charged)
+        lower = subtract_pending_charges(state, site, upper)
+        if is_outdated or merge_bounds(state, site, upper, lower) != get_bounds(state, site):
+            entry = commands.ConfirmView(
+                state.rollback_id,
+                site,
+                status.event_number,
+                {name: format_amount(amount) for name, amount in upper.items()},
+                {name: format_amount(amount) for name, amount in lower.items()},
+            )
             size_bytes = len(encode(entry))  # Every checkpoint holds it, as it does an event.
             if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
                 self._propose(entry)

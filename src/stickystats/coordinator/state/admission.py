@@ -54,10 +54,7 @@ from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
 from stickystats.coordinator.state.settlement import record_void_attempts
 from stickystats.coordinator.state.supersession import Supersession
-from stickystats.coordinator.state.unrecovered_charges import (
-    get_unrecovered_amount,
-    is_report_missing,
-)
+from stickystats.coordinator.state.unrecovered_charges import get_max_amount, is_report_missing
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
@@ -348,18 +345,19 @@ class Admission:
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
         sites = demand.quota.sites
         is_unreported = is_report_missing(self._state, sites)
-        unrecovered = 0 if is_unreported else get_unrecovered_amount(self._state, dataset, sites)
+        max_lost = get_max_amount(self._state.unrecovered_charges, dataset, sites)
+        min_lost = get_max_amount(self._state.min_unrecovered_charges, dataset, sites)
         for requester in request.requesters:
             analyst = requester.analyst
             total = quotas.get_total(analyst, dataset)
             if total is None or not demand.quota.get_maximum():
                 return requester
             charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
-            remaining = total - charged - unrecovered
+            remaining = total - charged
             reserved = quotas.get_account(analyst, dataset).reserved
-            if cost <= remaining - reserved and not is_unreported:
+            if cost <= remaining - reserved - max_lost and not is_unreported:
                 return requester
-            if cost > remaining:
+            if cost > remaining - (0 if is_unreported else min_lost):
                 shortfalls.append((max(0, total - charged), cost, analyst))
         if len(shortfalls) < len(request.requesters):
             return None

@@ -460,6 +460,8 @@ class ConfirmView(Message, frozen=True, tag=58):
     site: str
     event_number: int
     unrecovered_charges: dict[str, str] = msgspec.field(default_factory=dict)  # By dataset.
+    # Without the possible commits of open attempts. `None` stands for `unrecovered_charges`.
+    min_unrecovered_charges: dict[str, str] | None = None
 
 
 class ContinueSweeps(Message, frozen=True, tag=60):

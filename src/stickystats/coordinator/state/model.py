@@ -342,6 +342,7 @@ class CoordinatorState(msgspec.Struct):
     # Those that were open at a rollback or a cold start. Lost entries can have published them.
     reopened_attempts: dict[int, None] = {}
     unrecovered_charges: dict[str, dict[str, int]] = {}  # By site, then dataset; see that module.
+    min_unrecovered_charges: dict[str, dict[str, int]] = {}  # The lower bounds of those amounts.
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
 

@@ -11,7 +11,7 @@ from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.revocations import track_revocations
 from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.coordinator.state.sites import remove_site
-from stickystats.coordinator.state.unrecovered_charges import select_lower_amounts
+from stickystats.coordinator.state.unrecovered_charges import merge_bounds
 from stickystats.privacy.amounts import parse_amount
 from stickystats.query.identity import hash_fields
 
@@ -105,16 +105,21 @@ def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
 def confirm_view(state: CoordinatorState, entry: ConfirmView) -> None:
     if entry.rollback_id != state.rollback_id:
         return
-    amounts = {name: parse_amount(item) for name, item in entry.unrecovered_charges.items()}
+    upper = {name: parse_amount(item) for name, item in entry.unrecovered_charges.items()}
+    lower = upper.copy()
+    if entry.min_unrecovered_charges is not None:
+        lower = {name: parse_amount(item) for name, item in entry.min_unrecovered_charges.items()}
     if entry.site not in state.outdated_sites:
-        amounts = select_lower_amounts(state.unrecovered_charges.get(entry.site, {}), amounts)
+        upper, lower = merge_bounds(state, entry.site, upper, lower)
     elif entry.event_number <= state.sites[entry.site].event_number:
         state.outdated_sites.remove(entry.site)
     else:
         return
-    state.unrecovered_charges[entry.site] = amounts
-    if not amounts:
-        del state.unrecovered_charges[entry.site]
+    state.unrecovered_charges[entry.site] = upper
+    state.min_unrecovered_charges[entry.site] = lower
+    for bounds in (state.unrecovered_charges, state.min_unrecovered_charges):
+        if not bounds[entry.site]:
+            del bounds[entry.site]
 
 
 def get_last_uncertain_attempt(state: CoordinatorState) -> int:

@@ -2,6 +2,9 @@
 
 A site reports only the sum of its charges. Whatever exceeds the coordinator's account of it can be
 any analyst's, so admission counts that amount against every quota.
+
+The sum includes commits of pending releases, which are not lost. So each report gives an upper and
+a lower bound, and a request that fits only under the lower bound waits for a later report.
 """
 
 from collections.abc import Mapping, Sequence
@@ -30,9 +33,44 @@ def select_lower_amounts(first: Mapping[str, int], second: Mapping[str, int]) ->
     return {name: min(amount, second[name]) for name, amount in first.items() if name in second}
 
 
-def get_unrecovered_amount(state: CoordinatorState, dataset: str, sites: Sequence[str]) -> int:
-    """Return the most that the ledger of `dataset` can lack at any one of `sites`."""
-    if not (amounts := state.unrecovered_charges):
+def subtract_pending_charges(
+    state: CoordinatorState, site: str, amounts: Mapping[str, int]
+) -> dict[str, int]:
+    """Return, by dataset, the positive part of `amounts` that no open attempt can explain."""
+    lower_bounds = {}
+    for name, amount in amounts.items():
+        if (dataset := state.datasets.get(name)) is not None:
+            amount -= dataset.account_offsets.get(site, Account()).reserved
+            amount -= dataset.common_account.reserved if site in dataset.common_sites else 0
+        if amount > 0 and name not in state.sites[site].unsettled_attempts.values():
+            lower_bounds[name] = amount
+    return lower_bounds
+
+
+def merge_bounds(
+    state: CoordinatorState, site: str, upper: Mapping[str, int], lower: Mapping[str, int]
+) -> tuple[dict[str, int], dict[str, int]]:
+    """Return the site's upper and lower bounds after a further report of `upper` and `lower`."""
+    logged_upper, logged_lower = get_bounds(state, site)
+    merged_upper, merged_lower = select_lower_amounts(logged_upper, upper), {}
+    for name, amount in merged_upper.items():
+        # A lower `amount` can follow a recovery, which invalidates the logged lower bound.
+        previous = logged_lower.get(name, 0) if amount == logged_upper[name] else 0
+        if bound := min(amount, max(previous, lower.get(name, 0))):
+            merged_lower[name] = bound
+    return merged_upper, merged_lower
+
+
+def get_bounds(state: CoordinatorState, site: str) -> tuple[dict[str, int], dict[str, int]]:
+    """Return the logged upper and lower bounds of the site's unrecovered charges, by dataset."""
+    return state.unrecovered_charges.get(site, {}), state.min_unrecovered_charges.get(site, {})
+
+
+def get_max_amount(
+    amounts: Mapping[str, Mapping[str, int]], dataset: str, sites: Sequence[str]
+) -> int:
+    """Return the largest amount of `dataset` at any one of `sites`. `amounts` is by site."""
+    if not amounts:
         return 0
     return max((amounts[site].get(dataset, 0) for site in sites if site in amounts), default=0)
 
