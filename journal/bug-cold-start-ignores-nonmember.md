@@ -15,6 +15,19 @@ the first site could spend the lost charge again.
 
 **Cost.** While a cold start waits for a member, the removal of another absent site needs `confirm-sites` too.
 
-**Still open.** A report that arrives after the last member's is too late, because the sites have then ended their own
-check. The first test shows that, as an expected failure. Waiting for every registered site was considered, and not built: a
-dropped site that never returns would block administrators after each reboot.
+## A report after the last member's
+
+**Cause.** The last member's report ended the coordinator's check, and with it every rebooted site's own.
+
+**Fix.** The check of the remaining sites continues as `nonmember_check`, which delays no request. Acknowledgements keep the
+cold start's id, so rebooted sites stay unchecked, and ask for an account if the late report shows a rollback.
+
+**Tests.** The first test above, and `tests/coordinator/test_nonmember_check.py`.
+
+**Cost.** Until that site reports, or the operator runs `confirm-sites`: its removal is refused, the coordinator stores two
+integers per election, and a later restore of the coordinator makes each site that has rebooted ask for an account.
+
+**What remains.** A member can spend the lost charge before that site connects, and a site that joined after the copies
+is not checked at all. Until then, every party has the same bytes and messages as after a plain reboot with a dropped site
+that never returns. Closing the interval would block all releases after each such reboot. The expected failure is
+`test_member_draws_nothing_before_the_late_report`.

@@ -31,12 +31,21 @@ that used the draw paid it.
 
 **Fix.** A deferral stores the log's last attempt number. A recovered release whose attempt is later does not pay it.
 
-## Open: a deferred charge holds no quota
+## A deferred charge held no quota
 
 A pooled release is pending at the backup, and the lost entries publish it. After the restore a site fails and is dropped.
 The settlement records the charges and defers their quota, which the successor then spends. If the site returns, a repair
-recovers the first release too, and the analyst has spent 2 of 1. No fix was built. Holding the quota until a repair
-would not suffice, since that release is recovered only once the dropped site has returned, which may be never.
-The simulator's audit allows exactly the deferred charges above a quota.
+recovers the first release too, and the analyst has spent 2 of 1.
 
-**Tests.** `tests/coordinator/test_quotas_after_rollback.py`. That of the open case is expected to fail.
+**Fix.** When the reservation of a request from before a rollback ends unpublished, the archive records its payer per draw. A
+deferred charge of such a draw counts against that payer's quota at admission, until a recovery turns it into a charge.
+
+**Cost.** If the release is never recovered, the amount counts forever, although the quota's `charged` omits it. The successor
+of a pooled release can therefore get `quota_exceeded`. An administrator can raise the quota.
+
+**Still open.** A lost release that was requested after the backup, and is repeated after the rollback. If a drop or a refusal
+ends the repeat, its charges are deferred with no known payer. No fix was built: the repeat's analyst need not be the lost one.
+The same holds if the attempt ends before old disks are detected.
+
+**Tests.** `tests/coordinator/test_quotas_after_rollback.py`, where the repeat is expected to fail, and on real processes
+`tests/recovery/test_pending_commits.py`.

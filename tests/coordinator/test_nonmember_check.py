@@ -6,7 +6,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.cold_start import list_skipped_sites
 from stickystats.site.state import commands as site_commands
 from tests.coordinator.test_outdated_views import apply_entry
-from tests.simulation.fixtures import PROBE_QUERIES
+from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import SITES
 from tests.support.rollbacks import RestorableCoordinator
 
@@ -56,3 +56,13 @@ def test_operator_confirmation_ends_the_check(coordinator):
     coordinator.settle_messages(NONMEMBER)
     assert list_skipped_sites(state, removal) == []
     assert not coordinator.sites[MEMBER].application.machine.state.is_cold_start_unchecked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release waits for a non-member")
+def test_member_draws_nothing_before_the_late_report(coordinator):
+    with coordinator.roll_back_on_exit(is_restore=False, silent_site=NONMEMBER):
+        coordinator.publish_snapshot(NONMEMBER, "lost")
+    reboot_without_nonmember(coordinator)
+    coordinator.submit(create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1]))
+    coordinator.settle_messages(NONMEMBER)
+    assert coordinator.sites[MEMBER].dataset.charged == 0

@@ -9,7 +9,7 @@ from stickystats.coordinator.state.numbering import create_incarnation_entry
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import encode
-from tests.coordinator.test_unpublished_commits import settle_attempt
+from tests.coordinator.test_unpublished_commits import refuse_attempt, report_attempt
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
@@ -148,15 +148,35 @@ def test_free_release_stays_free_if_its_draw_was_charged_without_a_commit(has_ea
     assert log.machine.admission.ledger.quotas.get_account("ben", old.dataset).charged == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred charge holds no quota")
-def test_recovery_of_a_pooled_release_that_a_drop_has_superseded_stays_within_the_quota():
+def drop_attempt(log, request):
+    log.change_roster(SITES[:2])
+    for site in SITES:
+        log.apply_entry(commands.SettleAttempts(site, POSITION, {request.attempt: True}))
+    log.finish_sweeps()
+
+
+LOST_REQUEST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log does not name the lost release's analyst"
+)
+
+
+@pytest.mark.parametrize("is_repeat", [False, pytest.param(True, marks=LOST_REQUEST)])
+@pytest.mark.parametrize("end_attempt", [drop_attempt, refuse_attempt, report_attempt])
+def test_recovery_of_an_ended_attempt_stays_within_the_quota(end_attempt, is_repeat):
     log = CoordinatorLog()
     log.create_analyst("ada", "1")
-    old = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
+    if not is_repeat:
+        log.admit_count({"rho": 1}, "ada", output="pooled")
     record_rollback(log.machine.state)  # The lost entries have published `old`.
     log.start_incarnation()
-    settle_attempt(log, old)
+    old = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
+    end_attempt(log, old)
+    log.admit_count({"rho": 0.5}, "ada")
+    for release_id in [key for key, request in log.requests.items() if request.attempt]:
+        log.publish_release(release_id)
     fields = (old.network_snapshot_id, old.definitions, ("1",), "ada", b"x")
     log.submit_command(commands.RecoverReleases({}, (commands.RecoveredRelease(*fields),)))
     quotas = log.machine.admission.ledger.quotas
-    assert quotas.get_account("ada", DATASET).charged <= quotas.get_total("ada", DATASET)
+    assert quotas.get_account("ada", DATASET).charged == quotas.get_total("ada", DATASET)
+    log.submit_command(commands.SetQuota("ada", {DATASET: "1.5"}))
+    assert log.admit_count({"rho": 0.5}, "ada").refusal is None

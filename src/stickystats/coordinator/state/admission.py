@@ -353,7 +353,8 @@ class Admission:
             if total is None or not demand.quota.get_maximum():
                 return requester
             charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
-            remaining = total - charged
+            deferred = quotas.get_deferred_amount(analyst, dataset, roster_id, demand.quota)
+            remaining = total - charged - deferred
             reserved = quotas.get_account(analyst, dataset).reserved
             if cost <= remaining - reserved - max_lost and not is_unreported:
                 return requester

@@ -34,6 +34,7 @@ _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
 _SOURCE = b"Y"
+_REOPENED_PAYER = b"H"
 _POOLED_SUFFIX = b"p"
 
 
@@ -345,6 +346,13 @@ class Archive:
 
     def put_quota_charges(self, analyst: str, dataset: str, charges: dict[str, int]) -> None:
         self._records.put(_get_quota_charges_key(analyst, dataset), msgspec.json.encode(charges))
+
+    def put_reopened_payer(self, draw: tuple[str, str, str, bytes], analyst: str) -> None:
+        """Record that `analyst` had requested the uncharged `draw` before a rollback."""
+        self._records.put(_REOPENED_PAYER + _get_deferred_quota_key(*draw), analyst.encode())
+
+    def get_reopened_payer(self, draw: tuple[str, str, str, bytes]) -> str:
+        return (self._records.get(_REOPENED_PAYER + _get_deferred_quota_key(*draw)) or b"").decode()
 
     def put_deferred_quota(self, draw: tuple[str, str, str, bytes], last_attempt: int) -> None:
         """Mark a charge that cost no quota. `draw` is (dataset, site, snapshot, statistic id)."""

@@ -159,13 +159,14 @@ class Ledger:
         """
         if not self._state.rules_version:
             return
+        self._record_reopened_payer(request)
         network = self._archive.get_network(network_snapshot_id)
-        for key, (sites, _) in self._list_uncharged_costs(request, network).items():
+        for key, (sites, cost) in self._list_uncharged_costs(request, network).items():
             for site in sites:
-                snapshot = network.snapshots_by_site[site]
-                self._archive.put_deferred_quota(
-                    (request.dataset, site, snapshot, key), self._state.last_attempt
-                )
+                draw = (request.dataset, site, network.snapshots_by_site[site], key)
+                self._archive.put_deferred_quota(draw, self._state.last_attempt)
+                if payer := self._archive.get_reopened_payer(draw):
+                    self.quotas.add_deferred_charge(payer, request.dataset, site, cost)
 
     def charge_deferred_quota(self, request: Request, attempt: int = 0) -> None:
         """Call for a recovered or republished release, before its other draws are charged.
@@ -180,7 +181,7 @@ class Ledger:
             for site in sites:
                 snapshot = network.snapshots_by_site[site]
                 draw = (request.dataset, site, snapshot, key)
-                if self._archive.clear_deferred_quota(draw, attempt):
+                if self._clear_deferred_quota(draw, cost, attempt):
                     costs[site] += cost
         if costs:
             self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))
@@ -200,7 +201,7 @@ class Ledger:
             draw = (dataset, site, network.snapshots_by_site[site], key)
             partial_id = self._archive.put_partial_network(network_id, (site,))
             is_new = self.charge_site(dataset, key, partial_id, cost)
-            if is_new or self._archive.clear_deferred_quota(draw):
+            if is_new or self._clear_deferred_quota(draw, cost):
                 costs[analyst][site] += cost
         for analyst, site_costs in costs.items():
             amounts = SiteAmounts(network.record.sites, 0, site_costs)
@@ -218,9 +219,30 @@ class Ledger:
         self._remove_holder(request)
 
     def refund(self, request: Request) -> None:
+        self._record_reopened_payer(request)
         amounts = self.get_demand(request).unreserved
         self.budgets.add_amounts(request.dataset, amounts, reserved_sign=-1)
         self._remove_holder(request)
+
+    def _record_reopened_payer(self, request: Request) -> None:
+        """Call before a reservation ends unpublished. A site's later report names no analyst."""
+        if not request.attempt or not self._state.predates_rollback(request):
+            return
+        network = self._archive.get_network(request.network_snapshot_id)
+        for key, (sites, _) in self._list_uncharged_costs(request, network).items():
+            for site in sites:
+                draw = (request.dataset, site, network.snapshots_by_site[site], key)
+                self._archive.put_reopened_payer(draw, request.analyst)
+
+    def _clear_deferred_quota(
+        self, draw: tuple[str, str, str, bytes], cost: int, attempt: int = 0
+    ) -> bool:
+        """As `Archive.clear_deferred_quota`, and subtract `cost` from the deferred charges."""
+        is_cleared = self._archive.clear_deferred_quota(draw, attempt)
+        if is_cleared and (payer := self._archive.get_reopened_payer(draw)):
+            dataset, site = draw[:2]
+            self.quotas.add_deferred_charge(payer, dataset, site, -cost)
+        return is_cleared
 
     def _charge_quota(self, request: Request, amounts: SiteAmounts) -> None:
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id

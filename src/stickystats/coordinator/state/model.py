@@ -43,6 +43,8 @@ class QuotaAccount(Account):
     common_charge: int = 0  # Caused at each of those sites, and not yet in the archive.
     # Versions up to 0.3.0 stored only this sum. It counts for each site that the archive lacks.
     legacy_charge: int = 0
+    # By site: the deferred charges that a recovery may still add. Admission counts them.
+    deferred_charges: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 class Analyst(msgspec.Struct):
