@@ -1,7 +1,9 @@
 """Commands in a directory whose copy of a replaced replica's `node.toml` is outdated."""
 
+import itertools
 import shutil
 import tomllib
+from functools import partial
 
 import pytest
 
@@ -15,6 +17,7 @@ from stickystats.cluster.replacement import Addresses, replace_replica
 from stickystats.cluster.status import list_nodes
 from stickystats.cluster.tokens import reset_token
 from stickystats.runtime.config import load_group_config, load_node_config
+from tests.support.file_faults import run_with_fault
 
 FIRST, SECOND, MOVED = (f"coordinator-r{number}" for number in (1, 2, 3))
 PASSPHRASE = "correct horse battery staple"
@@ -97,3 +100,29 @@ def test_replacement_fills_an_empty_directory(tmp_path, existing_name):
     (tmp_path / existing_name).mkdir(parents=True)
     check_node_files(replace_replica(tmp_path, MOVED, allocate_addresses("127.0.0.2")).node.config)
     assert (tmp_path / MOVED).stat().st_mode & 0o777 == 0o700
+
+
+def test_repeated_replacement_updates_the_client_config(tmp_path):
+    init_network(tmp_path, 1)
+    for call_index in itertools.count():
+        addresses = allocate_addresses("127.0.0.1")
+        replace_first = partial(replace_replica, tmp_path, FIRST, addresses)
+        if not run_with_fault(replace_first, call_index):
+            break
+        replace_first()
+        urls = tomllib.loads((tmp_path / "client.toml").read_text())["urls"]
+        assert urls == [f"http://{addresses.api}"]
+    assert call_index > 6
+
+
+def test_site_backup_restores_the_current_coordinator_addresses(create_network, tmp_path):
+    network = create_network(site_count=1, coordinator_count=1)
+    directory = network.directory / "site-01"
+    network.stop_node("site-01-r1")
+    content = (path := directory / "site-01-r1" / "node.toml").read_bytes()
+    replace_replica(directory, FIRST, Addresses(None, "127.0.0.2:1"))
+    path.write_bytes(content)  # Nothing updates the copy of another machine's file.
+    create_backup(directory, tmp_path / "backup", PASSPHRASE)
+    restore_backup(tmp_path / "backup", tmp_path / "restored", PASSPHRASE, lambda _: None)
+    addresses = [node.config.coordinators for node in list_nodes(tmp_path / "restored")]
+    assert addresses == [{FIRST: "127.0.0.2:1"}] * 3

@@ -82,7 +82,7 @@ class Description(msgspec.Struct, frozen=True):
     time: datetime  # The backup holds everything that was committed before it.
     sites: tuple[str, ...] = ()  # Set by a coordinator's restore: those that could connect then.
     # By replica: fields of its configuration, whose copy in the backup may be absent or outdated.
-    addresses: dict[str, dict[str, str | None]] = {}
+    addresses: dict[str, dict[str, str | dict[str, str] | None]] = {}
     authorities: dict[str, str] = {}  # Set by a restore: the trusted fingerprints, by group.
 
 
@@ -95,7 +95,10 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     source, required_index = uvloop.run(_write_checkpoint(members))
     if config.role == "coordinator":
         addresses = get_running_addresses(group_directory)
-        description = msgspec.structs.replace(description, addresses=addresses)
+    else:
+        fields = {"coordinators": source.config.coordinators}
+        addresses = {node.name: fields for node in members if not get_member_pid(node)}
+    description = msgspec.structs.replace(description, addresses=addresses)
     database_path = source.config.data_directory / DATABASE_NAME
     with open_private_file(path) as output, _create_work_directory(source) as work_directory:
         writer = EncryptingWriter(output, passphrase)

@@ -73,10 +73,13 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         if status.name == name and (status.state != "down" or status.pid):
             raise ValueError(f"{name} is still running at {status.address}; stop it first")
     uvloop.run(_check_saved_peers(group_directory, name))
+    changed_files = []
+    if updated.api_address is not None:  # First, since a repeat reads the old URL from node.toml.
+        changed_files += _update_client_config(Path(directory), node.config, updated)
     if not is_present(node.config_path):
         create_missing_replica(node.config_path.parent, updated)
         updated = load_node_config(node.config_path)
-    changed_files = [
+    changed_files += [
         write_config(
             path, updated if path == node.config_path else replace(config, peers=updated.peers)
         )
@@ -86,7 +89,6 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     changed_files.append(write_config(group_directory / GROUP_CONFIG_NAME, group_config))
     if updated.site_address is not None:
         changed_files += _update_sites(nodes, name, updated.site_address)
-        changed_files += _update_client_config(Path(directory), node.config, updated)
     # The old machine may come back, and two processes must never vote under one name.
     renew_certificates(group_directory, name)
     failures = revoke_superseded(group_directory, name)
