@@ -12,6 +12,11 @@ as in Circe. The first fix omitted that case.
 Circe also ends a condition, device, procedure or measurement without an end date on the next day. The recipe does not:
 only the `_365d` columns read those dates, no translated definition uses them, and they would gain the events of day 366.
 
+**Fractions.** Another independent tester (a model) noted that this fix refused `7.5`, which 0.5.0 never read. The common
+data model requires an integer, so no rounding is specified. The recipe now accepts a fraction unless rounding down and up
+give different `drugs_365d`, and names `days_supply` in that error. A value with three digits after its point must still be an
+integer, since `parse_number` would read an ambiguous `1.000` as 1.
+
 **Test.** `tests/client/test_omop_observation.py`.
 
 **Cost.** To publish an earlier snapshot again under its id, use the recipe of its first load.

@@ -6,14 +6,12 @@ CREATE MACRO index_date() AS DATE '2018-12-31';
 -- A date with a two-digit year lies in these hundred years.
 CREATE MACRO parse_event_date(x) AS parse_date(x, '1930-01-01', '2029-12-31');
 
--- The column `source_tables` tells analysts which tables this site exported.
-CREATE TABLE exported AS
-SELECT list(view_name) AS source_tables FROM duckdb_views()
+CREATE TABLE exported_views AS
+SELECT view_name FROM duckdb_views()
 WHERE view_name IN (  -- The export's directory can be a view too.
     'person', 'concept_ancestor', 'condition_era', 'drug_era', 'condition_occurrence',
     'drug_exposure', 'visit_occurrence', 'device_exposure', 'procedure_occurrence', 'measurement',
     'observation', 'observation_period');
-CREATE MACRO is_exported(name) AS (SELECT list_contains(source_tables, name) FROM exported);
 
 -- A table that the site did not export has no rows.
 CREATE VIEW IF NOT EXISTS condition_occurrence
@@ -40,17 +38,32 @@ CREATE VIEW IF NOT EXISTS observation_period
     (person_id, observation_period_start_date, observation_period_end_date)
     AS SELECT '', '', '' LIMIT 0;
 
+-- The column `source_tables` tells analysts which tables this site exported.
+-- drug_exposure replaces drug_era, so it is listed only if it has rows.
+CREATE TABLE exported AS
+SELECT list(view_name) AS source_tables FROM exported_views
+WHERE view_name <> 'drug_exposure' OR (SELECT count(*) FROM drug_exposure) > 0;
+CREATE MACRO is_exported(name) AS (SELECT list_contains(source_tables, name) FROM exported);
+
 CREATE MACRO parse_required_date(x, column_name) AS coalesce(
     parse_event_date(x),
     error(column_name || ' is empty in some row, but the common data model requires it; '
           || 'fill it in, or remove the row'));
+
+-- An end date before the start is null, unless its century can be wrong, as that of 31-DEC-99 can.
+CREATE MACRO parse_end_date(first_day, last_day, start_column) AS CASE
+    WHEN parse_event_date(last_day) >= parse_event_date(first_day) THEN parse_event_date(last_day)
+    WHEN parse_date(last_day, '2000-01-01', '2099-12-31') >= parse_event_date(first_day)
+    THEN error('the end date ' || last_day || ' has a two-digit year, and precedes its '
+               || start_column || ' ' || first_day || '; export dates with four-digit years') END;
 
 -- An event with no end date, or with one before its start, lasts one day.
 CREATE MACRO parse_event(owner, event_concept, first_day, last_day, start_column) AS {
     'person_id': parse_integer(owner),
     'concept_id': parse_integer(event_concept),
     'start_date': parse_required_date(first_day, start_column),
-    'end_date': greatest(parse_event_date(last_day), parse_event_date(first_day))
+    'end_date': coalesce(parse_end_date(first_day, last_day, start_column),
+                         parse_event_date(first_day))
 };
 
 CREATE VIEW hierarchy AS
@@ -65,6 +78,25 @@ SELECT parse_integer(person_id) AS person_id,
        parse_required_date(observation_period_end_date, 'observation_period_end_date')
            AS last_date
 FROM observation_period;
+
+-- No event would lie in such a period.
+SELECT error('observation_period_end_date ' || last_date || ' precedes '
+             || 'observation_period_start_date ' || first_date || ' in some row; export dates '
+             || 'with four-digit years, and the date of the export for a period that has no end')
+FROM periods
+WHERE last_date < first_date
+LIMIT 1;
+
+-- The point in 1.000 can be a thousands separator, which only parse_integer refuses as ambiguous.
+CREATE MACRO parse_day_count(x) AS CASE
+    WHEN as_text(trim(x::VARCHAR)) LIKE '%.___' THEN parse_integer(x) ELSE parse_number(x) END;
+
+-- The common data model requires an integer. A fraction matters only at the start of the 365 days.
+CREATE MACRO add_days_supply(first_date, day_count) AS CASE
+    WHEN day_count > index_date() - 365 - first_date AND day_count < index_date() - 364 - first_date
+    THEN error('days_supply ' || day_count || ' is not an integer, and its rounding decides '
+               || 'whether the drug is in drugs_365d; round it, or fill in drug_exposure_end_date')
+    ELSE first_date + floor(day_count)::INTEGER END;
 
 -- One row per person and concept, before the join with the ancestors multiplies them. This is a
 -- separate statement, because all aggregates of one statement share its memory.
@@ -85,9 +117,10 @@ visits AS (
 -- As in Circe, days_supply or else 1 day gives a missing end date. An export may omit that column.
 exposures AS (
     SELECT person_id, drug_concept_id, drug_exposure_start_date,
-           coalesce(parse_event_date(drug_exposure_end_date),
-                    parse_event_date(drug_exposure_start_date)
-                        + coalesce(parse_integer(days_supply), 1)::INTEGER) AS end_date
+           coalesce(parse_end_date(drug_exposure_start_date, drug_exposure_end_date,
+                                   'drug_exposure_start_date'),
+                    add_days_supply(parse_event_date(drug_exposure_start_date),
+                                    coalesce(parse_day_count(days_supply), 1))) AS end_date
     FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
 ),
 

@@ -13,6 +13,7 @@ from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from tests.client import test_concept_sets as cohorts
 from tests.client.test_concept_sets import RECIPE_DIRECTORY, TABLES, create_definition, create_rule
+from tests.store.test_sql_open_issues import load_query
 from tests.support.loading import create_statistics, write_csv
 from tests.support.stores import build_store
 
@@ -201,3 +202,109 @@ def test_missing_ancestor_row_does_not_omit_a_person(tmp_path):
     rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"], "drug_exposure": ["1,3,2018-05-01,"]}
     with suppress(LoadError):  # A refusal is also correct.
         assert load_export(tmp_path, **rows)("has_code(drugs, '1')") == [1]
+
+
+@pytest.mark.parametrize("dates", ["01-JAN-10,31-DEC-99", "2010-01-01,1900-01-01"])
+def test_period_that_ends_before_its_start_is_refused(tmp_path, dates):
+    with pytest.raises(LoadError, match=r"observation_period_end_date \S+ precedes"):
+        load_export(tmp_path, observation_period=[f"1,{dates}"], measurement=["1,4,2018-05-01"])
+
+
+def test_period_of_one_day_has_its_events(tmp_path):
+    rows = {"observation_period": ["1,2018-05-01,2018-05-01"], "measurement": ["1,4,2018-05-01"]}
+    assert load_export(tmp_path, **rows)("has_code(measurements, '4')") == [1]
+
+
+@pytest.mark.parametrize(
+    ("table", "column"),
+    [
+        ("condition_era", "conditions"),
+        ("drug_era", "drugs"),
+        ("drug_exposure", "drugs"),
+        ("visit_occurrence", "visits"),
+        ("device_exposure", "devices"),
+    ],
+)
+def test_event_whose_end_has_the_wrong_century_is_refused(tmp_path, table, column):
+    with pytest.raises(LoadError, match="31-DEC-99 has a two-digit year"):
+        load_export(tmp_path, **{table: ["1,4,01-JAN-10,31-DEC-99"]})
+    (directory := tmp_path / "four_digits").mkdir()
+    rows = {table: ["1,4,01-JAN-10,31-DEC-2099", "2,4,02-JAN-10,01-JAN-10"]}
+    assert load_export(directory, **rows)(f"has_code({column}_365d, '4')") == [1]
+
+
+@pytest.fixture
+def select_recent_users(tmp_path, monkeypatch):
+    """Person n has an exposure from 2017-12-01, with the end date and days_supply `suffixes[n]`."""
+    monkeypatch.setitem(TABLES, "drug_exposure", [TABLES["drug_exposure"][0] + ",days_supply"])
+
+    def select_recent_users(*suffixes):
+        rows = [f"{person},4,2017-12-01,{suffix}" for person, suffix in enumerate(suffixes)]
+        return load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')")
+
+    return select_recent_users
+
+
+def test_days_supply_replaces_an_end_date_before_the_start(select_recent_users):
+    assert select_recent_users("1900-01-01,31", "1900-01-01,30", "1900-01-01,") == [0]
+
+
+def test_fractional_days_supply_loads_if_rounding_changes_no_count(select_recent_users):
+    assert select_recent_users(",7.5", ",29.5", ",31.5", "2018-01-01,30.5", ",30.0") == [2, 3]
+
+
+def test_fractional_days_supply_is_refused_if_rounding_changes_a_count(select_recent_users):
+    with pytest.raises(LoadError, match=r"days_supply 30\.5"):
+        select_recent_users(",30.5")
+
+
+def test_days_supply_with_a_possible_thousands_separator_is_refused(select_recent_users):
+    with pytest.raises(LoadError, match="--decimal-separator"):
+        select_recent_users(",1.000")
+
+
+def test_empty_drug_exposure_does_not_replace_drug_era(tmp_path):
+    select_persons = load_export(tmp_path, drug_exposure=[], drug_era=["1,3,2018-05-01,"])
+    assert select_persons("has_code(drugs, '3')") == [1]
+    assert select_persons("has_code(source_tables, 'drug_exposure')") == []
+
+
+def test_other_empty_tables_do_not_replace_condition_era(tmp_path):
+    rows = {name: [] for name in ("condition_occurrence", "visit_occurrence", "observation")}
+    select_persons = load_export(tmp_path, condition_era=["1,3,2018-05-01,"], **rows)
+    assert select_persons("has_code(conditions, '3')") == [1]
+
+
+SOURCE_VALUE_LINES = [
+    TABLES["measurement"][0] + ",value_as_number,range_low,MEASUREMENT_SOURCE_VALUE",
+    *(f"1,4,2018-05-01,{value},135,2951-2" for value in (131, 140, 144)),
+]
+
+
+@pytest.mark.parametrize("range_low", ["", "100"])
+def test_source_value_with_its_own_concept_is_no_label(tmp_path, monkeypatch, range_low):
+    monkeypatch.setitem(TABLES, "measurement", SOURCE_VALUE_LINES)
+    rows = [*SOURCE_VALUE_LINES[1:], f"1,2,2018-05-01,190,{range_low},Total cholesterol"]
+    assert load_export(tmp_path, measurement=rows)("has_code(measurements, '2')") == [1]
+
+
+@pytest.mark.parametrize(
+    "prefixes",
+    [
+        ["1,,2018-05-01,190"],
+        ["1,0,2018-05-01,190"],
+        ["1,-1,2018-05-01,190"],
+        ["1,4,2018-05-01,190"],  # The concept of the other rows.
+        ["1,3,2018-05-01,190"],  # Their count.
+        ["1,2,2018-05-01,415"],  # Their sum.
+        ["1,2,,190"],
+        [",2,2018-05-01,190"],
+        ["1,2,2018-05-01,190", "2,1,2018-05-01,190"],
+        ["1,2,2018-05-01,190", "2,,2018-05-01,190"],
+    ],
+)
+def test_source_value_of_a_possible_summary_row_is_refused(tmp_path, prefixes):
+    text = "\n".join([*SOURCE_VALUE_LINES, *(f"{it},,Total tests" for it in prefixes), ""])
+    sql = "SELECT person_id AS id, count(*) AS x FROM t GROUP BY 1"
+    with pytest.raises(LoadError, match="summary row"):
+        load_query(tmp_path, sql, {"t.csv": text}, ())

@@ -75,6 +75,19 @@ _COUNT_QUERY = """
         FROM {scan} GROUP BY {key})
     WHERE label IS NOT NULL HAVING 2 * count_if(number = row_count AND number > 0) > count(*)
 """
+# Every row of the phrase has a person, a date and one concept id that only phrases have.
+_CONCEPT_QUERY = """
+    WITH concepts AS (
+        SELECT {label} AS label, try_cast({concept}::VARCHAR AS BIGINT) AS concept_id,
+               bool_and(({person} IS NOT NULL AND regexp_matches({date}::VARCHAR, '[1-9]')) IS TRUE)
+                   AS is_complete
+        FROM {scan} GROUP BY 1, 2)
+    SELECT label
+    FROM (SELECT *, bool_or(label IS NULL) OVER (PARTITION BY concept_id) AS is_shared
+          FROM concepts)
+    WHERE label IS NOT NULL GROUP BY label
+    HAVING count(*) = 1 AND bool_and(is_complete AND concept_id > 0 AND NOT is_shared)
+"""
 
 
 def format_number(name: str, separator: str) -> str:
@@ -83,6 +96,23 @@ def format_number(name: str, separator: str) -> str:
         f"try_cast(replace(regexp_replace({quote_identifier(name)}::VARCHAR, "
         f"'^\\pL{{1,2}}\\d.*|[^-/:\\d{separator}]', '', 'g'), ',', '.') AS DOUBLE)"
     )
+
+
+def _list_concept_phrases(
+    cursor: duckdb.DuckDBPyConnection, view: StagedView, label_name: str, label: str
+) -> list[str]:
+    """Return the values of the SQL `label` that name a concept in OMOP's `DOMAIN_source_value`."""
+    names = {it.lower(): quote_identifier(it) for it in view.types}
+    domain = label_name.lower().removesuffix("_source_value")
+    pattern = rf"{re.escape(domain)}(_exposure)?(_start)?_date"
+    date = next((field for name, field in names.items() if re.fullmatch(pattern, name)), None)
+    person, concept = names.get("person_id"), names.get(f"{domain}_concept_id")
+    if domain == label_name.lower() or not (person and concept and date):
+        return []
+    query = _CONCEPT_QUERY.format(
+        label=label, person=person, concept=concept, date=date, scan=view.scan
+    )
+    return [phrase for (phrase,) in cursor.execute(query).fetchall()]
 
 
 def find_summary_phrase(
@@ -94,7 +124,8 @@ def find_summary_phrase(
 ) -> str | None:
     """Return a phrase whose rows lack a number or date of all others, or have their aggregates.
 
-    The column `label_name` has a phrase in the rows that satisfy the SQL `condition`.
+    The column `label_name` has a phrase in the rows that satisfy the SQL `condition`. A phrase
+    with its own OMOP concept may lack numbers, such as `range_low`.
     """
     label_field = quote_identifier(label_name)
     label = f"if({condition}, {label_field}, NULL)"
@@ -111,11 +142,14 @@ def find_summary_phrase(
             FROM {view.scan} GROUP BY 1)
         SELECT other.shares, other.texts, list(phrase.shares), min(phrase.label) FILTER (
             phrase.has_second_label OR list_bool_or(list_transform(
-                list_zip(phrase.shares, other.shares), lambda pair: pair[2] - pair[1] = 1)))
+                list_zip(phrase.shares, other.shares), lambda pair: pair[2] - pair[1] = 1))
+                AND NOT list_contains($1::VARCHAR[], phrase.label))
         FROM labels AS phrase, labels AS other WHERE other.label IS NULL GROUP BY ALL
         """
     ((row_count,),) = cursor.execute(f"SELECT count(*) FROM {view.scan}").fetchall()
-    for shares, comma_texts, phrase_shares, incomplete in cursor.execute(query).fetchall():
+    concept_phrases = _list_concept_phrases(cursor, view, label_name, label)
+    rows = cursor.execute(query, [concept_phrases]).fetchall()
+    for shares, comma_texts, phrase_shares, incomplete in rows:
         if incomplete:
             return str(incomplete)
         queries = []
