@@ -25,6 +25,10 @@ def test_stored_cluster_gives_the_same_answers(version, tmp_path):
         assert repeated == expected["documents"][0]
         assert read_ledgers(network) == expected["ledgers"]
 
+        # The exports are on the file system of the machine that made the archive.
+        for site in network.sites if version == "0.6.0" else ():
+            arguments = (network.directory / site, "--dataset", network.dataset, "--yes")
+            run_command("site", "unwatch", *arguments)
         first_time = request_document(network, stored_cluster.UNASKED_STATISTICS)
         assert first_time == expected["unasked_document"]
         run_command("cluster", "reconcile", network.directory)
