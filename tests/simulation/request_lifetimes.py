@@ -80,7 +80,7 @@ class RequestLifetimes:
             lifetime.awaited_sites.intersection_update(unchecked_sites)
             request = state.requests[release_id]
             if request.supersedes and request.requesters[0].rollback_id is None:
-                lifetime.awaited_sites.clear()  # A drop merged it with a confirmed payer's attempt.
+                continue  # A drop merged it with a confirmed payer's attempt.
             if sites := sorted(lifetime.awaited_sites):
                 is_waiting = not request.attempt
                 require(is_waiting, f"P4: a provisional request started before {sites} reported")

@@ -13,6 +13,7 @@ from tests.site.test_site_restore import (
     SITE,
     THIRD,
     get_outcome,
+    restore_open_attempt,
     vote_and_roll_back,
 )
 from tests.support import site_rollback
@@ -51,9 +52,7 @@ def test_prepare_on_a_dropped_roster_does_not_cancel_a_lost_vote(is_in_doubt):
     site_rollback.roll_back_site(site, backup)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
     number, query = (2, FIRST) if is_in_doubt else (1, THIRD)
-    charges = (commands.RestoredCharge(query.definition, "0.1"),)
-    attempts = {number: commands.RestoreCharges(DATASET, "s0", charges)}
-    site.submit(commands.Resume(site.application.machine.audit.get_position(), {}, attempts))
+    restore_open_attempt(site, number, query)
     roster = replace(ROSTER, version=ROSTER.version + 1, members=ROSTER.members[:2])
     site.submit(commands.PinRoster(DATASET, roster))
     site.application._propose(commands.UnpinRosters(0, DATASET, roster.version))

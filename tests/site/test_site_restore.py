@@ -323,14 +323,30 @@ def test_lost_yes_vote_overrides_a_no_that_a_delayed_prepare_got(coordinator, si
     assert get_outcome(coordinator, release_id) == "saved"
 
 
+def restore_open_attempt(site, number, query):
+    charges = (commands.RestoredCharge(query.definition, "0.1"),)
+    attempts = {number: commands.RestoreCharges(DATASET, "s0", charges)}
+    site.submit(commands.Resume(site.application.machine.audit.get_position(), {}, attempts))
+
+
+@pytest.mark.parametrize("has_values", [False, True])
+def test_invented_open_attempt_does_not_exceed_the_total(has_values):
+    site = HonestSite(SITE)
+    if has_values:
+        site.send_calls(create_prepare(1, [FIRST]))
+        site.send_calls(Abort(DATASET, 1))
+    site.submit(commands.SetBudget(DATASET, "epsilon", "0.05"))
+    restore_open_attempt(site, 2, FIRST)
+    [vote] = site.send_calls(create_prepare(2, [FIRST]))
+    assert vote.refusal.code == "budget_exceeded"
+
+
 def test_no_vote_in_doubt_stands_without_a_signature():
     site = HonestSite(SITE)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
     votes = site.send_calls(create_prepare(2, [FIRST]))
     site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
-    charges = (commands.RestoredCharge(FIRST.definition, "0.1"),)
-    position = site.application.machine.audit.get_position()
-    site.submit(commands.Resume(position, {}, {2: commands.RestoreCharges(DATASET, "s0", charges)}))
+    restore_open_attempt(site, 2, FIRST)
     assert site.send_calls(create_prepare(2, [FIRST])) == votes
 
 
@@ -417,24 +433,29 @@ def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site)
     assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}
 
 
-@pytest.mark.parametrize("attack", ["forged", "other draws", "aborted", "forgotten", "closed"])
+@pytest.mark.parametrize(
+    "attack", ["forged", "other draws", "aborted", "invented doubt", "forgotten", "closed"]
+)
 def test_signature_revives_only_a_lost_vote(attack):
     site = HonestSite(SITE)
     backup = save_site(site)
     site.send_calls(create_prepare(2, [FIRST]))
     machine = site.application.machine
     signature = machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
-    if attack == "aborted":
+    if attack in ("aborted", "invented doubt"):
         site.send_calls(Abort(DATASET, 2))
     elif attack == "forgotten":
         site.send_calls(create_prepare(3, [THIRD], floor=3))
     else:
         roll_back_site(site, backup)
+    if attack == "invented doubt":
+        restore_open_attempt(site, 3, FIRST)
     if attack == "closed":
         position = machine.audit.get_position()
         site.submit(commands.Resume(position, {}, closed_ranges={DATASET: ((1, 3),)}))
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
-    call = create_prepare(4, [SECOND if attack == "other draws" else FIRST], supersedes=[2])
+    numbers = [2, 3] if attack == "invented doubt" else [2]
+    call = create_prepare(4, [SECOND if attack == "other draws" else FIRST], supersedes=numbers)
     signatures = bytes(len(signature)) if attack == "forged" else signature
     [vote] = site.send_calls(replace(call, vote_signatures=signatures))
     assert "paused" in vote.refusal.detail

@@ -26,6 +26,7 @@ from stickystats.site.state.commands import (
 from stickystats.site.state.model import Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     DRIFT_REFUSAL,
+    EXCEEDED_TOTAL_REFUSAL,
     SOURCES_LOST_REFUSAL,
     UNACCOUNTED_TIME_REFUSAL,
     UNPINNED_ROSTER_REFUSAL,
@@ -160,10 +161,10 @@ class Ledger:
         if not number or dataset.is_forgotten(number):
             return False
         if number in dataset.attempts:
-            # A prepare that is planned after a drop gets a no vote, which does not end the doubt.
+            # A prepare planned after a drop gets a no vote without draws, and stays in doubt.
             draw_ids = set(map(_get_draw_id, entry.draws))
             doubts = filter(None, map(dataset.in_doubt_draws.get, entry.supersedes))
-            return draw_ids in map(set, doubts)
+            return not dataset.attempts[number].draw_ids and draw_ids in map(set, doubts)
         # A restore closes a superseded attempt, and puts its successor in doubt.
         return not dataset.is_closed_by_restore(number) or any(
             item in dataset.in_doubt_draws for item in (entry.attempt, *entry.supersedes)
@@ -199,6 +200,9 @@ class Ledger:
             return UNACCOUNTED_TIME_REFUSAL
         if dataset.are_sources_lost:
             return SOURCES_LOST_REFUSAL
+        if self._state.rules_version and dataset.charged + dataset.reserved > dataset.total:
+            # A restored draw adds no cost, but the coordinator may have invented it.
+            return EXCEEDED_TOTAL_REFUSAL
         return (
             check_policy(dataset, entry, added_cost, entry.time_ms // MILLISECONDS_PER_DAY)
             or check_pooled_output(dataset.policy, entry, partial(read_roster, self._records))

@@ -34,6 +34,9 @@ STORE_LOST_REFUSAL = Refusal(
     "data_drift",
     "no replica has an intact store of the snapshot; the steward must publish it again",
 )
+EXCEEDED_TOTAL_REFUSAL = Refusal(
+    "budget_exceeded", "the charges and reservations that a restore added exceed the total"
+)
 UNPINNED_ROSTER_REFUSAL = Refusal("site_policy", "the steward has not approved this roster")
 
 
