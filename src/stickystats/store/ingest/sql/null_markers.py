@@ -1,5 +1,6 @@
 """Refusing a query that takes a marker such as `NULL`, for which no `--null` exists, as a value."""
 
+import re
 import shlex
 from collections import defaultdict
 from collections.abc import Callable, Mapping
@@ -22,6 +23,8 @@ from stickystats.store.options import LoadError, LoadOptions
 
 # Exporters write these in columns of words too, in which `None`, `-` and sodium's `Na` are values.
 _EXPORTER_MARKERS = {"NULL", "null", "(null)", "\\N", "NA", "<NA>", "NaN", "nan", "NaT", "#N/A"}
+# MySQL's missing date, with an optional time of day.
+_ZERO_DATE = re.compile(r"(0000[-/.]00[-/.]00|00[-/.]00[-/.]0000)([ T][0:.]+Z?)?")
 _TYPED_ORIGINS = {Computed.INTEGER, Computed.FRACTION, Computed.DATE, Computed.TIMESTAMP}
 _MARKER_QUERY = r"""
     SELECT list(value) FILTER (list_contains($tokens, lower(value))),
@@ -118,13 +121,16 @@ class MarkerChecker:
             if not all(map(has_digit, examples)):
                 row = self._facts.query_texts(_MARKER_QUERY, [column], tokens=[*COMMON_NULL_TOKENS])
             texts, has_words = row or ((), False)
-            self._markers[column] = set(texts or ()), has_words and not has_dates(examples)
+            markers = {*(texts or ()), *filter(_ZERO_DATE.fullmatch, examples)}
+            self._markers[column] = markers, has_words and not has_dates(examples)
         return self._markers[column]
 
 
 def _describe_marker(column: InputColumn, text: str, effect: str) -> str:
+    # Staging refuses a token with a digit as ambiguous unless the option names its column.
+    token = f"{column.name}={text}" if _ZERO_DATE.fullmatch(text) else text
     return (
         f"column {column.name!r} of {column.view} has the text {text!r}, which the query would "
-        f"{effect}; if it marks a missing value, pass --null {quote_token(text)}, and if it is a "
+        f"{effect}; if it marks a missing value, pass --null {quote_token(token)}, and if it is a "
         f"value, pass --exact-spelling {shlex.quote(column.name)}"
     )
