@@ -15,6 +15,7 @@ from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_dig
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser, describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
+from stickystats.store.ingest.sql.marker_reads import MarkerTracer
 from stickystats.store.ingest.sql.null_markers import MarkerChecker
 from stickystats.store.ingest.sql.origins import (
     Computed,
@@ -59,6 +60,7 @@ class QueryAnalysis:
         self._text_tracer = PlanTracer(names_by_view)
         self._dependency_tracer = DependencyTracer(names_by_view)
         self._value_tracer = ValueTracer(names_by_view)
+        self._marker_tracer = MarkerTracer(names_by_view)
         self._inference = QueryInference(facts, options)
         # The checker also examines codes, so its evidence must not reach the parsers.
         self._checker = TextChecker(
@@ -78,6 +80,7 @@ class QueryAnalysis:
             for use in self._dependency_tracer.find_text_uses(deepcopy(plan)):
                 self._record_dependency(use)
             self._value_tracer.find_text_uses(deepcopy(plan))
+            self._marker_tracer.find_text_uses(deepcopy(plan))
             uses += self._text_tracer.find_text_uses(plan)
         for view in self.scanned_views:
             if error := self._views[view].error:
@@ -164,6 +167,8 @@ class QueryAnalysis:
             )
         self._marker_checker.check_uses(self.get_constants)
         self._marker_checker.check_groupings(self._text_tracer.null_extended_origins)
+        if not self._options.rebinding_markers:
+            self._marker_checker.check_reads(self._marker_tracer.reads, self.get_constants)
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""

@@ -3,17 +3,19 @@
 import re
 import shlex
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from stickystats.query.codes import COMMON_NULL_TOKENS, is_null_token
 from stickystats.store.ingest.problems import quote_token
 from stickystats.store.ingest.spelling import fold_name, has_digit
 from stickystats.store.ingest.sql.facts import InputFacts
+from stickystats.store.ingest.sql.marker_reads import MarkerRead
 from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
     Origins,
     apply_steps,
+    format_argument,
     get_input_columns,
 )
 from stickystats.store.ingest.sql.staging import StagedView
@@ -42,6 +44,7 @@ class MarkerChecker:
         self._exact_names = set(map(fold_name, options.exact_spelling_columns))
         self._markers: dict[InputColumn, tuple[set[str], bool]] = {}
         self._uses: list[TextUse] = []
+        self._orderings: list[MarkerRead] = []
         self._constants: defaultdict[InputColumn, set[str]] = defaultdict(set)  # In lower case.
         self._groupings: list[tuple[Origins, dict[InputColumn, set[str]]]] = []
 
@@ -53,6 +56,8 @@ class MarkerChecker:
         if use.kind == "null_safe" or (use.kind == "equality" and not use.is_comparison):
             constants = {it: set(self._constants[it.remove_steps()]) for it in columns}
             self._groupings.append((use.origins, constants))
+        if use.kind == "order" and not use.is_comparison:
+            self._orderings.append(MarkerRead(use.origins))
         is_comparison = use.kind == "equality" and use.is_comparison and not use.ignores_markers
         if use.kind == "presence" or (is_comparison and (not use.literals or "" in use.literals)):
             self._uses.append(use)
@@ -71,6 +76,18 @@ class MarkerChecker:
                 if not is_join or [it for it, _ in markers].count(text) > 1:
                     effect = "match with itself" if is_join else "count as present"
                     raise LoadError(_describe_marker(column, text, effect))
+
+    def check_reads(
+        self, reads: Sequence[MarkerRead], get_constants: Callable[[str], Mapping[str, set[str]]]
+    ) -> None:
+        """Raise LoadError if a marker is sorted, or satisfies the condition of one of `reads`."""
+        for read in dict.fromkeys([*reads, *self._orderings]):
+            for column in get_input_columns(read.origins):
+                constants = set(map(str.lower, get_constants(column.view).get(column.name, ())))
+                for text in self._list_markers(column, constants, is_join=False):
+                    query = f"FROM texts WHERE {read.condition}"
+                    if self._facts.query_texts(query, [], apply_steps(column, text)):
+                        raise LoadError(_describe_marker(column, text, "read as a value"))
 
     def check_groupings(self, null_extended_origins: Origins) -> None:
         """Raise LoadError if DISTINCT, a grouping or a set operator separates missing values."""
@@ -109,8 +126,7 @@ class MarkerChecker:
         return [
             text
             for text in sorted(texts)
-            if text.lower() not in constants
-            and text.lower() in map(str.lower, apply_steps(column, text))
+            if text.lower() not in constants and _is_marker_retained(column, text)
         ]
 
     def _find_markers(self, column: InputColumn) -> tuple[set[str], bool]:
@@ -124,6 +140,14 @@ class MarkerChecker:
             markers = {*(texts or ()), *filter(_ZERO_DATE.fullmatch, examples)}
             self._markers[column] = markers, has_words and not has_dates(examples)
         return self._markers[column]
+
+
+def _is_marker_retained(column: InputColumn, text: str) -> bool:
+    """Return whether the steps of `column` yield text for `text`, other than by replacing it."""
+    results = set(map(str.lower, apply_steps(column, text)))
+    replacement = f'replace"(value, {format_argument(text)},'.lower()
+    is_replaced = any(replacement in it.lower() for it in column.steps)
+    return text.lower() in results or (bool(results) and not is_replaced)
 
 
 def _describe_marker(column: InputColumn, text: str, effect: str) -> str:
