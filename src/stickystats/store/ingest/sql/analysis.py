@@ -12,6 +12,7 @@ from stickystats.store.ingest.conventions import get_unbounded_column
 from stickystats.store.ingest.nulls import NullTokens, get_null_tokens
 from stickystats.store.ingest.problems import quote_value
 from stickystats.store.ingest.spelling import AmbiguousValue, fold_name, has_digit
+from stickystats.store.ingest.sql.aggregated_scans import ScanTracer
 from stickystats.store.ingest.sql.cleaning import ColumnCleaner, create_parser, describe_key_token
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
@@ -59,6 +60,7 @@ class QueryAnalysis:
         names_by_view = {name: list(view.types) for name, view in views.items()}
         self._text_tracer = PlanTracer(names_by_view)
         self._dependency_tracer = DependencyTracer(names_by_view)
+        self._scan_tracer = ScanTracer(names_by_view)
         self._value_tracer = ValueTracer(names_by_view)
         self._marker_tracer = MarkerTracer(names_by_view)
         self._inference = QueryInference(facts, options)
@@ -79,6 +81,7 @@ class QueryAnalysis:
         for plan in plans:
             for use in self._dependency_tracer.find_text_uses(deepcopy(plan)):
                 self._record_dependency(use)
+            self._scan_tracer.find_text_uses(deepcopy(plan))
             self._value_tracer.find_text_uses(deepcopy(plan))
             self._marker_tracer.find_text_uses(deepcopy(plan))
             uses += self._text_tracer.find_text_uses(plan)
@@ -116,7 +119,16 @@ class QueryAnalysis:
     def get_constants(self, view: str, includes_partial: bool = True) -> dict[str, set[str]]:
         """Return, by the name of a column of `view`, the texts that the query compares it with."""
         constants = self._constants if includes_partial else self._complete_constants
-        return {it.name: texts for it, texts in constants.items() if it.view == view}
+        scans = () if includes_partial else self._scan_tracer.aggregated_scans
+        return {
+            column.name: {
+                text
+                for text in texts
+                if all(it.covers_constant(column, text) for it in scans if it.view == view)
+            }
+            for column, texts in constants.items()
+            if column.view == view
+        }
 
     def list_summed_names(self, view: str) -> list[str]:
         columns = get_input_columns(self._dependency_tracer.summed_columns)

@@ -1,0 +1,96 @@
+"""Finding the constants with which a query compares a scan's rows before each aggregate."""
+
+import re
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from stickystats.store.ingest.sql.origins import (
+    InputColumn,
+    Node,
+    Origins,
+    get_function_name,
+    get_type,
+)
+from stickystats.store.ingest.sql.text_uses import Columns, DependencyTracer, TextUse
+
+_SELECTING_AGGREGATE = re.compile(r"min|any_value|arbitrary|first|bool_(or|and)")
+_NUMERIC_TYPE = re.compile("INT|FLOAT|DOUBLE|DECIMAL")
+
+
+@dataclass(frozen=True)
+class Scan:
+    view: str
+    uses: frozenset[TextUse] = frozenset()  # Of the operators that its rows have passed.
+
+    def add_uses(self, uses: Sequence[TextUse]) -> "Scan":
+        return Scan(self.view, self.uses.union(it for it in uses if it.kind != "cast"))
+
+    def covers_constant(self, column: InputColumn, text: str) -> bool:
+        """Return whether a use compares `column` with `text`, or selects or groups its values."""
+        uses = (it for it in self.uses if column in it.origins)
+        return any(it.kind in ("constant", "group") or text in it.literals for it in uses)
+
+
+class ScanTracer(DependencyTracer):
+    def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
+        super().__init__(columns_by_view)
+        self.aggregated_scans: set[Scan] = set()
+        self._scans: set[Scan] = set()  # The inputs of the current operator.
+        self._first_use_index = 0  # Of the current operator's own uses.
+        self._scans_by_table: dict[str | int | None, set[Scan]] = {
+            table: {Scan(view)} for table, view in self._views_by_table.items()
+        }
+        self._groups: list[Node] = []
+
+    def _trace_operator(self, node: Node) -> Columns:
+        kind, children = node["type"].removeprefix("LOGICAL_"), node.get("children", ())
+        if kind in ("MATERIALIZED_CTE", "RECURSIVE_CTE"):
+            children[0]["defined_cte_index"] = node["table_index"]
+            children[0]["has_no_output"] = kind == "MATERIALIZED_CTE"
+        elif node.get("join_type") in ("SEMI", "ANTI", "MARK"):
+            children[1]["has_no_output"] = True
+        sibling_scans, parent_groups = self._scans, self._groups
+        self._scans, self._groups = set(), node.get("groups", [])
+        self._first_use_index = len(self._uses)
+        outputs = super()._trace_operator(node)
+        scans = {it.add_uses(self._uses[self._first_use_index :]) for it in self._scans}
+        if kind in ("GET", "CTE_REF"):
+            table = node.get("cte_index", (node.get("function_data") or {}).get("table"))
+            scans |= self._scans_by_table.get(table, set())
+        elif kind == "AGGREGATE_AND_GROUP_BY":
+            scans = set()
+        elif kind in ("CREATE_TABLE", "INSERT"):
+            table = node["table_info" if kind == "INSERT" else "info"]["table"]
+            previous = self._scans_by_table.get(table, set()) if kind == "INSERT" else set()
+            self._scans_by_table[table] = previous | scans
+        elif kind == "DELETE":
+            self._scans_by_table[node["table_info"]["table"]] = scans
+        if "defined_cte_index" in node:
+            self._scans_by_table[node["defined_cte_index"]] = scans
+        self._scans = sibling_scans if node.get("has_no_output") else sibling_scans | scans
+        self._groups, self._first_use_index = parent_groups, len(self._uses)
+        return outputs
+
+    def _trace_expressions(self, nodes: Sequence[Node], inputs: Columns) -> list[Origins]:
+        groups = [
+            TextUse("group", self._get_origins(inputs, it["index"]))
+            for it in self._groups
+            if "index" in it
+        ]
+        outputs = []
+        for node in nodes:
+            use_count = len(self._uses)
+            outputs.append(self._trace_expression(node, inputs))
+            if isinstance(node, dict) and _is_row_sensitive(node):
+                uses = groups + self._uses[use_count:]
+                self.aggregated_scans.update(it.add_uses(uses) for it in self._scans)
+        return outputs
+
+
+def _is_row_sensitive(node: Node) -> bool:
+    """Return whether `node` is an aggregate that counts, adds or collects a summary row."""
+    if node.get("type") not in ("BOUND_AGGREGATE", "WINDOW_AGGREGATE"):
+        return False
+    if get_function_name(node) == "max":
+        return bool(_NUMERIC_TYPE.search(get_type(node)["id"]))
+    return not _SELECTING_AGGREGATE.fullmatch(get_function_name(node))

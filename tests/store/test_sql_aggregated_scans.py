@@ -1,0 +1,32 @@
+"""Excluding a subtotal from one aggregate does not permit another one to count it."""
+
+import pytest
+
+from stickystats.store.options import LoadError
+from tests.store import test_sql_misreads
+
+load_query = test_sql_misreads.load_query
+
+FILES = {"t.csv": "id,ward,v\n1,North,2\n1,South,7\n1,Total,9\n"}
+COST_QUERY = "SELECT id, sum(v::INT) AS y FROM t WHERE ward <> 'Total' GROUP BY id"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"WITH a AS ({COST_QUERY}), b AS (SELECT id, count(*) AS x FROM t WHERE {{}} GROUP BY id) "
+        "FROM a JOIN b USING (id)",
+        f"CREATE TABLE a AS {COST_QUERY}; CREATE TABLE b AS FROM t WHERE {{}}; "
+        "SELECT id, count(*) AS x FROM a JOIN b USING (id) GROUP BY id",
+        "WITH a AS MATERIALIZED (FROM t WHERE {}) SELECT id, count(DISTINCT ward) AS x, "
+        "sum(v::INT) FILTER (ward <> 'Total') AS y FROM a GROUP BY id",
+        "SELECT id, count(*) FILTER ({}) AS x, sum(v::INT) FILTER (ward <> 'Total') AS y "
+        "FROM t GROUP BY id",
+    ],
+)
+def test_each_aggregate_must_exclude_the_subtotal(load_query, sql):
+    for condition in ("true", "ward <> 'ICU'", "ward NOT IN ('ICU', 'ER')"):
+        with pytest.raises(LoadError, match="'Total' may mark a summary row"):
+            load_query(sql.format(condition), FILES)
+    for condition in ("ward <> 'Total'", "ward IN ('North', 'South')"):
+        assert load_query(sql.format(condition), FILES) == [20]
