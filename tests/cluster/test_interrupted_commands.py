@@ -1,9 +1,11 @@
 """Commands that write files, with each sync and rename failing in turn."""
 
+import errno
 import itertools
 import shutil
 from contextlib import suppress
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
@@ -75,6 +77,19 @@ def test_repeated_init_deletes_nothing_that_was_usable(tmp_path):
         assert all((path / "later-data").exists() for path in usable_directories)
         shutil.rmtree(directory)
     assert refusal_count
+
+
+def test_staging_directory_of_another_user_blocks_no_group(tmp_path, monkeypatch):
+    create_cluster(tmp_path / "cluster")
+    read_text = Path.read_text
+
+    def read_unless_staged(path, **options):
+        if path.is_relative_to(tmp_path / ".incomplete"):
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return read_text(path, **options)
+
+    monkeypatch.setattr(Path, "read_text", read_unless_staged)
+    check_group(tmp_path / "cluster" / "site-01", 2)
 
 
 def test_interrupted_renewal_leaves_every_key_with_its_certificate(tmp_path):

@@ -102,14 +102,21 @@ def test_replacement_fills_an_empty_directory(tmp_path, existing_name):
     assert (tmp_path / MOVED).stat().st_mode & 0o777 == 0o700
 
 
-def test_repeated_replacement_updates_the_client_config(tmp_path):
+UNKNOWN_URL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only client.toml has the failed command's URL"
+)
+
+
+@pytest.mark.parametrize("has_other_address", [False, pytest.param(True, marks=UNKNOWN_URL)])
+def test_repeated_replacement_updates_the_client_config(tmp_path, has_other_address):
     init_network(tmp_path, 1)
     for call_index in itertools.count():
         addresses = allocate_addresses("127.0.0.1")
         replace_first = partial(replace_replica, tmp_path, FIRST, addresses)
         if not run_with_fault(replace_first, call_index):
             break
-        replace_first()
+        addresses = allocate_addresses("127.0.0.1") if has_other_address else addresses
+        replace_replica(tmp_path, FIRST, addresses)
         urls = tomllib.loads((tmp_path / "client.toml").read_text())["urls"]
         assert urls == [f"http://{addresses.api}"]
     assert call_index > 6

@@ -173,8 +173,8 @@ def _check_complete(path: Path) -> None:
     for directory in path.parents[:3]:  # Up to the cluster's directory.
         try:
             names = (directory / STAGING_NAME / MOVED_LIST_NAME).read_text().splitlines()
-        except (FileNotFoundError, NotADirectoryError):
-            continue
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            continue  # Another user's command has staged only files that this one cannot read.
         if path.relative_to(directory).parts[0] in names:
             raise ValueError(f"the command that created {directory} was interrupted; repeat it")
 

@@ -289,11 +289,11 @@ def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> b
 
 
 def _has_intact_store(client: StewardClient, key: StoreKey) -> bool:
-    while True:
-        listings = client.call_replicas(methods.ListStoreFiles(key), LIST_TIMEOUT_S).values()
-        is_intact = any(isinstance(listing, dict) and listing for listing in listings)
-        if is_intact or "verifying" not in listings:
-            return is_intact
+    """Return whether a replica verifies the store within LIST_TIMEOUT_S, and would scan it."""
+    listings = client.call_replicas(methods.ListStoreFiles(key), LIST_TIMEOUT_S)
+    holders = [name for name, files in listings.items() if isinstance(files, dict) and files]
+    answers = client.call_replicas(methods.CanServeStore(key), LIST_TIMEOUT_S) if holders else {}
+    return any(answers[name] is True for name in holders)
 
 
 def _submit_publication(
