@@ -1,7 +1,7 @@
 import pytest
 
 from stickystats.consensus.comparison import LogicalView
-from stickystats.consensus.messages import Row
+from stickystats.consensus.messages import Digest, Row
 from tests.support.memory_disk import Files
 from tests.support.raft_cluster import RaftCluster
 
@@ -202,3 +202,27 @@ def test_copy_of_a_wrong_record_does_not_outvote_the_correct_one(is_restarted):
     cluster.run_for(30_000)
     assert correct_name not in list_diverged_names(cluster)
     assert cluster.nodes[leader].replica.comparison.is_suspended
+
+
+def test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest(monkeypatch):
+    cluster = start_group()
+    commit_commands(cluster)
+    cluster.run_for(10_000)
+    name, peer = (it for it in cluster.nodes if it != cluster.get_leader())
+    comparison, lost_digests = cluster.nodes[name].replica.comparison, []
+    receive_message = comparison.receive
+
+    def drop_first_digest(sender, message):
+        if sender == peer and isinstance(message, Digest) and not lost_digests:
+            lost_digests.append(message)
+        else:
+            receive_message(sender, message)
+
+    monkeypatch.setattr(comparison, "receive", drop_first_digest)
+    plant_state_difference(cluster, name)
+    cluster.commit(b"last")
+    cluster.run_for(10_000)
+    assert lost_digests and list_diverged_names(cluster) == [name]
+    request = comparison._request
+    cluster.run_for(5000)
+    assert comparison._request is request

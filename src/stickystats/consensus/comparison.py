@@ -226,7 +226,12 @@ class Comparison:
                     logger.error("%s has diverged from its group at index %d", name, request.index)
                     self.diverged_names.add(name)
         if request.key_range is None:
-            if common_value and len(answers) > len(raft.peer_names):
+            # A replica that missed a peer's digest needs another round to find the majority.
+            is_acknowledged = all(
+                value == common_value or self._digests[name].is_diverged
+                for name, value in answers.items()
+            )
+            if common_value and is_acknowledged and len(answers) > len(raft.peer_names):
                 self._compared_index = request.index
         elif self._is_round_complete():
             first_key, end_key = request.key_range
