@@ -31,3 +31,5 @@ integers per election, and a later restore of the coordinator makes each site th
 is not checked at all. Until then, every party has the same bytes and messages as after a plain reboot with a dropped site
 that never returns. Closing the interval would block all releases after each such reboot. The expected failure is
 `test_member_draws_nothing_before_the_late_report`.
+
+**Independent check.** A tester (a model) found that nothing showed the open check. `cluster status` now names the site and the remedy.

@@ -23,3 +23,7 @@ still repeat the drop. Only a site's first complete repair reports it, since a w
 site's repair then recovers.
 
 **Tests.** `tests/recovery/test_lost_drops.py`.
+
+**Independent check.** A tester (a model) found that the 503 never ended for a request pinned to a removed site, and outlasted the
+repair under load. Only active members now count, and a complete repair ends it. The repair also omitted a lost proposal that had
+replaced one of the same version, so it now compares ids.

@@ -49,3 +49,7 @@ The same holds if the attempt ends before old disks are detected.
 
 **Tests.** `tests/coordinator/test_quotas_after_rollback.py`, where the repeat is expected to fail, and on real processes
 `tests/recovery/test_pending_commits.py`.
+
+**Independent check.** A tester (a model) found that the record of a reopened request's payer was never cleared, so another
+analyst's later commit consumed that quota: `test_later_commit_of_another_analyst_does_not_consume_the_reopened_quota`. Another
+saw that load can keep an outdated lower bound, which a complete repair now discards.

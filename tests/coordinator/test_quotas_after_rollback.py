@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.api.lost_releases import find_unreconciled_accounts
 from stickystats.coordinator.commit.coordinator import MAX_EVENT_BYTES
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.numbering import create_incarnation_entry
 from stickystats.coordinator.state.rollback import record_rollback
+from stickystats.coordinator.state.unrecovered_charges import merge_bounds
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import encode
+from stickystats.protocol.messages import Refusal, encode
 from tests.coordinator.test_unpublished_commits import refuse_attempt, report_attempt
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
@@ -180,3 +182,30 @@ def test_recovery_of_an_ended_attempt_stays_within_the_quota(end_attempt, is_rep
     assert quotas.get_account("ada", DATASET).charged == quotas.get_total("ada", DATASET)
     log.submit_command(commands.SetQuota("ada", {DATASET: "1.5"}))
     assert log.admit_count({"rho": 0.5}, "ada").refusal is None
+
+
+@pytest.mark.parametrize("has_lost_commit", [False, True])
+def test_later_commit_of_another_analyst_does_not_consume_the_reopened_quota(has_lost_commit):
+    log = CoordinatorLog()
+    for name in ("ada", "ben"):
+        log.create_analyst(name, "1")
+    release_id = log.admit_count({"rho": 1}, "ada", output="pooled").release_id
+    record_rollback(state := log.machine.state)
+    log.start_incarnation()
+    if has_lost_commit:
+        state.unrecovered_charges = {site: {DATASET: 1} for site in SITES}
+        log.submit_command(commands.SetQuota("ben", {DATASET: "2"}))
+    log.refuse_release(release_id, Refusal("data_drift", ""))
+    drop_attempt(log, log.requests[log.admit_count({"rho": 1}, "ben", output="pooled").release_id])
+    assert (log.admit_count({"rho": 0.5}, "ada").refusal is not None) == has_lost_commit
+
+
+def test_commits_in_progress_are_no_lost_charges_after_a_complete_repair():
+    log = CoordinatorLog()
+    state, site, amounts = log.machine.state, SITES[0], {DATASET: 1}
+    state.unrecovered_charges, state.min_unrecovered_charges = {site: amounts}, {site: amounts}
+    assert find_unreconciled_accounts(state) == {(site, DATASET)}
+    assert merge_bounds(state, site, amounts, {}) == (amounts, amounts)
+    log.submit_command(commands.FinishRecovery(site))
+    assert not find_unreconciled_accounts(state)
+    assert merge_bounds(state, site, amounts, {}) == (amounts, {})

@@ -61,6 +61,34 @@ def test_margin_needs_no_repair_if_the_restore_lost_no_charge(network, tmp_path)
     assert network.request_release([{"kind": "count", "margin": 10}]).status == 200
 
 
+def test_margin_pinned_to_a_removed_site_needs_no_repair(create_network, tmp_path):
+    options = {"site_count": 3, "coordinator_count": 1, "replica_count": 1}
+    network = start_ages_network(create_network, tmp_path, **options)
+    get_operator(network).change_roster(network.dataset, [], ["site-03"])
+    directories = [network.directory / site for site in (SITE, DROPPED_SITE)]
+    wait_until(lambda: any(map(approve_all, directories)) or is_drop_active(network))
+    snapshot = network.request_release([ages.create_new_count()]).json()["snapshot"]
+    drop_site(network)
+    with restore_coordinator_on_exit(network, tmp_path, "--removed-site", DROPPED_SITE):
+        pass
+    assert list(ages.request_new_counts(network)) == [SITE]
+    response = network.request_release([{"kind": "count", "margin": 10}], snapshot=snapshot)
+    assert response.status == 409, response.body
+
+
+def test_repair_reports_a_lost_proposal_that_replaced_another(create_network, tmp_path):
+    options = {"site_count": 3, "coordinator_count": 1, "replica_count": 1}
+    network = start_ages_network(create_network, tmp_path, **options)
+    network.kill_node(f"{SITE}-r1")  # It sees only the second proposal.
+    get_operator(network).change_roster(network.dataset, [], ["site-02"])
+    with restore_coordinator_on_exit(network, tmp_path):
+        get_operator(network).change_roster(network.dataset, ["site-02"], ["site-03"])
+        network.start_node(f"{SITE}-r1")
+        wait_until(lambda: approve_all(network.directory / SITE))
+    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    assert result.returncode == 1 and "the operator must repeat it" in result.stdout
+
+
 def test_repair_reports_a_drop_whose_activation_no_site_has_recorded(
     network, tmp_path, monkeypatch
 ):

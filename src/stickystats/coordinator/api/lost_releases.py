@@ -23,7 +23,9 @@ def find_unreconciled_accounts(state: CoordinatorState) -> Accounts:
     needs_id = state.rollback is not None and state.rollback.needs_id
     accounts = set(product(state.sites if needs_id else state.outdated_sites, state.datasets))
     for site, amounts in state.unrecovered_charges.items():
-        accounts.update((site, dataset) for dataset in amounts)
+        # `amounts` includes the commits in progress, so under load it can outlast the repair.
+        if site not in state.repaired_sites:
+            accounts.update((site, dataset) for dataset in amounts)
     return accounts
 
 
@@ -37,6 +39,8 @@ def may_repeat_lost_release(
     if not command.has_margin and command.schema_version == len(dataset.schemas):
         return False
     record = machine.archive.get_network(machine.admission.resolve_network(command)).record
+    # A dropped site may never report or repair, so only the active roster's members count.
+    sites = set(record.sites).intersection(machine.archive.get_roster(dataset.roster_id).site_names)
     return len(record.sites) < len(dataset.totals) and any(
-        (site, command.dataset) in unreconciled_accounts for site in record.sites
+        (site, command.dataset) in unreconciled_accounts for site in sites
     )

@@ -74,11 +74,11 @@ class DatasetRecovery:
         dataset, rollback = self._state.datasets[name], self._state.rollback
         if rollback is None or name in rollback.changed_rosters:
             return
-        known_ids = filter(None, (dataset.roster_id, dataset.proposed_roster_id))
-        known_versions = [self._archive.get_roster(item).version for item in known_ids]
-        known_version = max(*known_versions, pinned[recovered_id] if recovered_id else 0)
+        active_version = self._archive.get_roster(dataset.roster_id).version
+        known_version = max(active_version, pinned[recovered_id] if recovered_id else 0)
+        known_ids = {*dataset.list_proposed_roster_ids(), *rollback.obsolete_roster_ids}
         if any(
-            version > known_version and roster_id not in rollback.obsolete_roster_ids
+            version > known_version and roster_id not in known_ids
             for roster_id, version in pinned.items()
         ):
             self._run.add_problem(

@@ -117,7 +117,9 @@ def _recover_from_site(run: RecoveryRun, site: str) -> Task[None]:
     yield from ReleaseRecovery(run, site, datasets.network_ids).recover_releases()
     yield from _recover_successors(run, site)
     yield from datasets.recover_active_rosters()
-    if not run.is_incomplete and may_report_history(run.machine.state, site):
+    state = run.machine.state
+    is_awaited = site in state.unrecovered_charges and site not in state.repaired_sites
+    if not run.is_incomplete and (is_awaited or may_report_history(state, site)):
         yield from run.submit_command(FinishRecovery(site))
 
 

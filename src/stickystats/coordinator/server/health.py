@@ -55,6 +55,12 @@ class CoordinatorHealth:
         elif state.cold_start is not None:
             sites = list_awaited_sites(state, coordinator.machine.archive.get_roster)
             yield f"{COLD_START_MESSAGE}; waiting for {', '.join(sites)}"
+        elif (check := state.nonmember_check) is not None:
+            yield (
+                f"no report from {', '.join(check.unchecked_sites)} since the reboot, so after a "
+                "restore or quorum override here, each rebooted site would need `site account`; if "
+                "the coordinator's disks are current, run `stickystats network confirm-sites`"
+            )
         reports = {
             (site, name): parse_amount(amount)
             for site in state.sites

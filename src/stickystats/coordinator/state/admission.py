@@ -359,7 +359,7 @@ class Admission:
             if cost <= remaining - reserved - max_lost and not is_unreported:
                 return requester
             if cost > remaining - (0 if is_unreported else min_lost):
-                shortfalls.append((max(0, total - charged), cost, analyst))
+                shortfalls.append((max(0, remaining), cost, analyst))
         if len(shortfalls) < len(request.requesters):
             return None
         raise QuotaExceeded(

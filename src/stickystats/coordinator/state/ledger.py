@@ -16,6 +16,7 @@ from stickystats.coordinator.state.holders import Holders
 from stickystats.coordinator.state.model import CoordinatorState, Request
 from stickystats.coordinator.state.quotas import Quotas
 from stickystats.coordinator.state.restrictions import Draws, list_draws, select_statistic
+from stickystats.coordinator.state.unrecovered_charges import select_reconciled_sites
 from stickystats.query.identity import get_statistic_id
 
 
@@ -225,14 +226,22 @@ class Ledger:
         self._remove_holder(request)
 
     def _record_reopened_payer(self, request: Request) -> None:
-        """Call before a reservation ends unpublished. A site's later report names no analyst."""
-        if not request.attempt or not self._state.predates_rollback(request):
+        """Call before a reservation ends unpublished. A site's later report names no analyst.
+
+        A later request clears the payer at each site that can have no commit of the earlier one.
+        """
+        state, is_reopened = self._state, self._state.predates_rollback(request)
+        if not request.attempt or not (is_reopened or state.rollback_id):
             return
         network = self._archive.get_network(request.network_snapshot_id)
+        reconciled_sites = select_reconciled_sites(state, request.dataset, network.record.sites)
         for key, (sites, _) in self._list_uncharged_costs(request, network).items():
             for site in sites:
                 draw = (request.dataset, site, network.snapshots_by_site[site], key)
-                self._archive.put_reopened_payer(draw, request.analyst)
+                if is_reopened:
+                    self._archive.put_reopened_payer(draw, request.analyst)
+                elif site in reconciled_sites and self._archive.get_reopened_payer(draw):
+                    self._archive.put_reopened_payer(draw, "")
 
     def _clear_deferred_quota(
         self, draw: tuple[str, str, str, bytes], cost: int, attempt: int = 0

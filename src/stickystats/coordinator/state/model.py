@@ -347,6 +347,7 @@ class CoordinatorState(msgspec.Struct):
     min_unrecovered_charges: dict[str, dict[str, int]] = {}  # The lower bounds of those amounts.
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
+    repaired_sites: list[str] = []  # Those with a `FinishRecovery` since `rollback_id` changed.
 
     def get_open_check(self) -> ColdStart | None:
         return self.cold_start or self.nonmember_check

@@ -164,6 +164,7 @@ class Registry:
             case commands.FinishRecovery():
                 if self._state.rollback is not None:
                     self._state.rollback.recovered_sites.append(command.site)
+                self._state.repaired_sites.append(command.site)
                 return
             case commands.ConfirmSites():
                 confirm_sites(self._state, command)

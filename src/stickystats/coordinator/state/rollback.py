@@ -95,7 +95,7 @@ def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
     record_reopened_attempts(state)
-    state.outdated_sites = list(state.sites)
+    state.outdated_sites, state.repaired_sites = list(state.sites), []
     if (check := state.get_open_check()) is not None:
         check.has_rollback_id = True
     if state.rollback is not None:

@@ -55,7 +55,8 @@ def merge_bounds(
     merged_upper, merged_lower = select_lower_amounts(logged_upper, upper), {}
     for name, amount in merged_upper.items():
         # A lower `amount` can follow a recovery, which invalidates the logged lower bound.
-        previous = logged_lower.get(name, 0) if amount == logged_upper[name] else 0
+        is_valid = amount == logged_upper[name] and site not in state.repaired_sites
+        previous = logged_lower.get(name, 0) if is_valid else 0
         if bound := min(amount, max(previous, lower.get(name, 0))):
             merged_lower[name] = bound
     return merged_upper, merged_lower
@@ -82,3 +83,16 @@ def is_report_missing(state: CoordinatorState, sites: Sequence[str]) -> bool:
     check = state.get_open_check()
     awaited = state.outdated_sites + (check.unchecked_sites if check else [])
     return bool(awaited) and not set(awaited).isdisjoint(sites)
+
+
+def select_reconciled_sites(
+    state: CoordinatorState, dataset: str, sites: Sequence[str]
+) -> set[str]:
+    """Return the `sites` whose account of `dataset` lacks no lost or reopened attempt's commit."""
+    return {
+        site
+        for site in sites
+        if not is_report_missing(state, [site])
+        and dataset not in state.unrecovered_charges.get(site, {})
+        and state.reopened_attempts.keys().isdisjoint(state.sites[site].unsettled_attempts.keys())
+    }
