@@ -8,7 +8,7 @@ had ended. The successor then lost the binding vote, and the site's current poli
 
 **Fix.** The signature of a superseded attempt binds as long as exactly its draws are in doubt. Those are reserved already, so
 this lets a coordinator spend nothing more. An independent tester (a model) showed that the first version also revived a yes vote
-whose abort was logged, against a pause or a retirement. The logged attempt must now have no draws.
+whose abort was logged, against a pause or a retirement. The logged vote must now be a no or absent.
 
 **Test.** `test_prepare_on_a_dropped_roster_does_not_cancel_a_lost_vote` in `tests/site/test_delayed_prepare.py`.
 

@@ -15,3 +15,6 @@ processes, since that needs a changed coordinator.
 
 **What remains.** A coordinator can still present a total or a vote that the site signed in the lost time and then withdrew. The
 site has no record left to contradict it.
+
+**Regression.** Another tester (a model) found that an honest restore under 0.5.0 can leave charges above the total, so the upgraded
+site refused free requests. The upgrade now raises such a total: `test_total_that_an_earlier_version_exceeded_serves_free_requests`.

@@ -116,3 +116,15 @@ def test_readmitted_request_pays_for_the_charges_of_its_earlier_attempt():
     log.publish_release(old.release_id)
     account = log.machine.admission.ledger.quotas.get_account("ada", old.dataset)
     assert account.charged == log.dataset.accounts[SITES[0]].charged
+
+
+def test_commit_of_a_dropped_site_counts_towards_the_quota_after_its_return():
+    log = CoordinatorLog()
+    log.create_analyst("ada", "1")
+    settle_attempt(log, log.requests[log.admit_count({"rho": 1}, "ada").release_id])
+    log.change_roster(SITES)
+    log.finish_roster_change()
+    log.publish_release(log.admit_count({"rho": 1}, "ada").release_id)  # Every draw is charged.
+    log.rotate_snapshot(SITES[2], "s1")
+    refusal = log.admit_count({"rho": 1}, "ada").refusal
+    assert refusal is not None and refusal.code == "quota_exceeded"

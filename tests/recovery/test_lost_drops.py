@@ -84,7 +84,8 @@ def test_repair_reports_a_lost_proposal_that_replaced_another(create_network, tm
     with restore_coordinator_on_exit(network, tmp_path):
         get_operator(network).change_roster(network.dataset, ["site-02"], ["site-03"])
         network.start_node(f"{SITE}-r1")
-        wait_until(lambda: approve_all(network.directory / SITE))
+        wait_until(lambda: list_approvals(network.directory / SITE))
+        approve_all(network.directory / SITE)
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
     assert result.returncode == 1 and "the operator must repeat it" in result.stdout
 

@@ -589,6 +589,16 @@ class Model:
         else:
             site.record_unpublished_charges(draws, self.last_attempt)
 
+    def charge_settled_draws(self, analyst, site, draws):
+        has_requested = any(
+            item.call.analyst == analyst
+            and site in item.snapshots
+            and item.get_draws(site) == draws
+            for item in self.attempts.values()
+        )
+        require(has_requested, f"P4: {analyst} pays for another analyst's commit at {site}")
+        self._charge_quota(analyst, site, draws - self.sites[site].recorded_draws)
+
     def _charge_quota(self, analyst, site, draws):
         self._counters["deferred quota charged"] += bool(draws & self.sites[site].deferred_draws)
         cost = self.sites[site].get_cost(draws & self.sites[site].deferred_draws)

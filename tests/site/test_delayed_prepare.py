@@ -64,3 +64,21 @@ def test_prepare_on_a_dropped_roster_does_not_cancel_a_lost_vote(is_in_doubt):
     [vote] = site.send_calls(replace(successor, vote_signatures=signature))
     assert (vote.refusal is None) == is_in_doubt
     assert site.get_account() == ("0", "0.1")
+
+
+@pytest.mark.parametrize("superseded_numbers", [(2,), (2, 3)])
+def test_no_vote_before_the_restore_does_not_cancel_a_superseded_lost_vote(superseded_numbers):
+    site = HonestSite(SITE)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    backup = site_rollback.save_site(site)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
+    site.send_calls(prepare := create_prepare(2, [FIRST]))
+    signature = site.application.machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
+    site_rollback.roll_back_site(site, backup)
+    [vote] = site.send_calls(prepare)
+    assert "paused" in vote.refusal.detail
+
+    restore_open_attempt(site, 3, FIRST)
+    successor = create_prepare(superseded_numbers[-1] + 1, [FIRST], supersedes=superseded_numbers)
+    [vote] = site.send_calls(replace(successor, vote_signatures=signature))
+    assert vote.refusal is None

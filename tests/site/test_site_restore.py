@@ -341,6 +341,22 @@ def test_invented_open_attempt_does_not_exceed_the_total(has_values):
     assert vote.refusal.code == "budget_exceeded"
 
 
+def test_total_that_an_earlier_version_exceeded_serves_free_requests(coordinator, site):
+    site.submit(commands.SetBudget(DATASET, "epsilon", "0.1"))
+    backup = save_site(site)
+    site.submit(commands.SetBudget(DATASET, "epsilon", "5"))
+    assert request_release(coordinator, FIRST, SECOND) == "saved"
+    roll_back_site(site, backup)
+    site.application.machine.state.rules_version = 0
+    restore_site(coordinator, site)
+    assert "exceed its total" in list_problems(site)
+    site.application._propose(commands.AdoptRules(0, 1))
+    site.flush()
+    assert request_release(coordinator, SECOND) == "saved"
+    assert request_release(coordinator, THIRD) == "budget_exceeded"
+    assert not list_problems(site)
+
+
 def test_no_vote_in_doubt_stands_without_a_signature():
     site = HonestSite(SITE)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))

@@ -107,6 +107,7 @@ class UnsettledAttempt(Message, frozen=True):
     definitions: tuple[bytes, ...]
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     restrictions: tuple[Restriction, ...] = ()
+    payer: str = ""  # The analyst whose quota a settled commit costs, if any.
 
 
 _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
@@ -433,7 +434,8 @@ class Archive:
     def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
         """The first record stays: a later successor lacks the sites that were dropped first."""
         if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
-            self._records.put(key, encode(_omit_empty_end(*astuple(attempt))))
+            fields = astuple(attempt) if attempt.payer else astuple(attempt)[:-1]
+            self._records.put(key, encode(_omit_empty_end(*fields)))
 
     def _read_record(self, key: bytes) -> bytes:
         record = self._records.get(key)

@@ -21,6 +21,7 @@ from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
 from stickystats.query.identity import get_statistic_id
+from stickystats.query.pooled import read_mechanism
 
 
 def add_unsettled_attempt(
@@ -29,8 +30,11 @@ def add_unsettled_attempt(
     costs = tuple(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
+    # A pooled commit is exempt. After a rollback, `Ledger.defer_quota` reserves the quota instead.
+    is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
+    payer = request.analyst if state.rules_version and not is_exempt else ""
     record = UnsettledAttempt(
-        request.network_snapshot_id, request.definitions, costs, request.restrictions
+        request.network_snapshot_id, request.definitions, costs, request.restrictions, payer
     )
     is_void = not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
@@ -98,5 +102,6 @@ def settle_attempts(
             charges = RecordSiteCharges(
                 *(entry.site, dataset, snapshot, record.definitions, record.costs, entry.position),
                 restricted_ids=messages.get_restricted_ids(record.restrictions, entry.site),
+                origin=messages.ReleaseOrigin(b"", analyst=record.payer),
             )
             yield number, charges

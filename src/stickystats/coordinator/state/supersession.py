@@ -239,9 +239,22 @@ class Supersession:
         if (contexts or is_restricted or (is_lost and old.sources)) and not keeps_votes:
             return self._defer_request(old, network_id)
         request = self._keep_definitions(old, network_id)
-        self._archive.put_redirect(old.release_id, Redirect(request.release_id))
+        redirect = Redirect(request.release_id)
+        if old.sources and not keeps_votes and self._can_widen_intervals(old, network_id):
+            # A later `margin` can resolve to the cost of `old`, and must not follow the redirect.
+            targets = dict.fromkeys(old.list_source_digests(), request.release_id)
+            redirect = create_redirect(replace(old, target_network_id=network_id), targets)
+        self._archive.put_redirect(old.release_id, redirect)
         self._queue.remove_request(old)
         self._add_successor(old, request, keeps_votes)
+
+    def _can_widen_intervals(self, old: Request, network_id: bytes) -> bool:
+        """Return whether the costs of `old` can give a total more noise on `network_id`."""
+        old_count, new_count = (
+            len(self._archive.get_network(item).record.sites)
+            for item in (old.network_snapshot_id, network_id)
+        )
+        return read_mechanism(old.definitions[0]) is not None or new_count > old_count
 
     def _find_recovered_network(self, old: Request) -> bytes | None:
         """Return the id of a network snapshot on which a lost successor of `old` is saved."""

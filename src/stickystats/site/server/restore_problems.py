@@ -15,6 +15,11 @@ def list_restore_problems(state: SiteState) -> Iterator[str]:
                 f"since the coordinator was, so charges of {name} may be missing; it makes no new "
                 "draw until `stickystats site account`"
             )
+        if state.missing_position is None and dataset.charged + dataset.reserved > dataset.total:
+            yield (
+                f"the restored charges of {name} exceed its total, so free requests are refused "
+                "too; raise it with `stickystats site budget --set`"
+            )
         if dataset.snapshots and dataset.current_snapshot is None:
             yield f"a restore retired the current snapshot of {name}; publish a new snapshot id"
         if dataset.are_sources_lost:

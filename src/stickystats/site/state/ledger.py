@@ -161,10 +161,13 @@ class Ledger:
         if not number or dataset.is_forgotten(number):
             return False
         if number in dataset.attempts:
-            # A prepare planned after a drop gets a no vote without draws, and stays in doubt.
+            # A delayed prepare can get a no vote after the rollback, which does not end the doubt.
+            attempt = dataset.attempts[number]
+            has_yes_vote = attempt.draw_ids and attempt.refusal in (None, ABORTED_REFUSAL)
             draw_ids = set(map(_get_draw_id, entry.draws))
-            doubts = filter(None, map(dataset.in_doubt_draws.get, entry.supersedes))
-            return not dataset.attempts[number].draw_ids and draw_ids in map(set, doubts)
+            numbers = (entry.attempt, *entry.supersedes)
+            doubts = filter(None, map(dataset.in_doubt_draws.get, numbers))
+            return not has_yes_vote and draw_ids in map(set, doubts)
         # A restore closes a superseded attempt, and puts its successor in doubt.
         return not dataset.is_closed_by_restore(number) or any(
             item in dataset.in_doubt_draws for item in (entry.attempt, *entry.supersedes)

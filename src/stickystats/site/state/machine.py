@@ -113,6 +113,7 @@ class SiteMachine:
                 state.rules_version = entry.rules_version
                 # An event, so that the coordinator gets the fields that the views have gained.
                 self.audit.append_steward_event("upgrade", "", f"rules {entry.rules_version}")
+                self.administration.restoration.raise_exceeded_totals()
             case commands.Genesis() if not state.key_check_value:
                 state.key_check_value = entry.key_check_value
                 state.is_cold_start_unchecked = entry.is_cold_start

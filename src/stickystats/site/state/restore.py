@@ -133,6 +133,15 @@ class Restoration:
                 detail += f", retired {name}"
         self._audit.append_steward_event("account", command.dataset, detail)
 
+    def raise_exceeded_totals(self) -> None:
+        """A restore by version 0.5.0 or earlier can have left `charged` above `total`."""
+        for name, dataset in self._state.datasets.items():
+            if (excess := dataset.charged + dataset.reserved - dataset.total) > 0:
+                dataset.total += excess
+                dataset.total_excess += excess  # A refund lowers `total` again.
+                detail = f"{dataset.unit}={format_amount(dataset.total)}"
+                self._audit.append_steward_event("set_budget", name, detail)
+
     def restore_releases(self, releases: tuple[commands.RestoreCharges, ...]) -> None:
         for release in releases:
             self._check_charges(release)
