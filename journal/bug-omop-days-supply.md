@@ -20,3 +20,6 @@ integer, since `parse_number` would read an ambiguous `1.000` as 1.
 **Test.** `tests/client/test_omop_observation.py`.
 
 **Cost.** To publish an earlier snapshot again under its id, use the recipe of its first load.
+
+**Independent check.** A tester (a model) found two false refusals, both fixed: `days_supply` was parsed beside a valid end date, and
+an event after the index date was checked.

@@ -19,3 +19,6 @@ differ only in the marker. A column whose only missing value is `NA` still needs
 **Open.** An earlier comparison exempts the marker even if it does not remove it, since that is how a query declares a value.
 A self-join with `IS NOT DISTINCT FROM` on one column is not checked, because every correlated subquery has one in its plan.
 A NULL that only a function such as `lag` adds is not traced. The test file has an expected failure for each.
+
+**Independent check.** A tester (a model) found that the check counted NULLs that a later outer join adds, which refused R's exports.
+It now records them per grouping. A marker that a filter has removed still causes a refusal; no fix was tried.

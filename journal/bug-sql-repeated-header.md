@@ -25,3 +25,6 @@ the numbering, so an alias list named the wrong column. The pattern now requires
 
 Later fixes cover [an alias list where the header is not numbered](bug-sql-alias-list-miscounts.md) and
 [an undeclared `NA` under `DISTINCT *`](bug-sql-distinct-null-marker.md).
+
+**Also open.** A tester (a model) found that `UNION ALL` of tables that repeat different headers shifts columns, and that `* EXCLUDE`
+is refused beside an unrelated alias list. No fix was tried. A false refusal of alias lists over subqueries is fixed.

@@ -54,6 +54,7 @@ CREATE MACRO parse_required_date(x, column_name) AS coalesce(
 CREATE MACRO parse_end_date(first_day, last_day, start_column) AS CASE
     WHEN parse_event_date(last_day) >= parse_event_date(first_day) THEN parse_event_date(last_day)
     WHEN parse_date(last_day, '2000-01-01', '2099-12-31') >= parse_event_date(first_day)
+        AND parse_event_date(first_day) <= index_date()
     THEN error('the end date ' || last_day || ' has a two-digit year, and precedes its '
                || start_column || ' ' || first_day || '; export dates with four-digit years') END;
 
@@ -115,12 +116,14 @@ visits AS (
 ),
 
 -- As in Circe, days_supply or else 1 day gives a missing end date. An export may omit that column.
+-- Within coalesce, DuckDB would evaluate the repeated parse_day_count(days_supply) for every row.
 exposures AS (
     SELECT person_id, drug_concept_id, drug_exposure_start_date,
-           coalesce(parse_end_date(drug_exposure_start_date, drug_exposure_end_date,
-                                   'drug_exposure_start_date'),
-                    add_days_supply(parse_event_date(drug_exposure_start_date),
-                                    coalesce(parse_day_count(days_supply), 1))) AS end_date
+           CASE WHEN parse_end_date(drug_exposure_start_date, drug_exposure_end_date,
+                                    'drug_exposure_start_date') IS NULL
+                THEN add_days_supply(parse_event_date(drug_exposure_start_date),
+                                     coalesce(parse_day_count(days_supply), 1))
+                ELSE parse_event_date(drug_exposure_end_date) END AS end_date
     FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
 ),
 

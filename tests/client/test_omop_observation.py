@@ -210,6 +210,11 @@ def test_period_that_ends_before_its_start_is_refused(tmp_path, dates):
         load_export(tmp_path, observation_period=[f"1,{dates}"], measurement=["1,4,2018-05-01"])
 
 
+def test_end_century_is_not_checked_for_a_start_after_the_index_date(tmp_path):
+    rows = ["1,4,01-MAY-18,30-MAY-18", "2,4,01-MAY-24,01-MAY-32"]
+    assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
+
+
 def test_period_of_one_day_has_its_events(tmp_path):
     rows = {"observation_period": ["1,2018-05-01,2018-05-01"], "measurement": ["1,4,2018-05-01"]}
     assert load_export(tmp_path, **rows)("has_code(measurements, '4')") == [1]
@@ -261,6 +266,11 @@ def test_fractional_days_supply_is_refused_if_rounding_changes_a_count(select_re
 def test_days_supply_with_a_possible_thousands_separator_is_refused(select_recent_users):
     with pytest.raises(LoadError, match="--decimal-separator"):
         select_recent_users(",1.000")
+
+
+@pytest.mark.parametrize("days_supply", ["NULL", "33.333", "30.000"])
+def test_days_supply_is_not_parsed_beside_a_valid_end_date(select_recent_users, days_supply):
+    assert select_recent_users(",60", f"2018-02-01,{days_supply}", ",7") == [0, 1]
 
 
 def test_empty_drug_exposure_does_not_replace_drug_era(tmp_path):

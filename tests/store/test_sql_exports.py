@@ -218,6 +218,8 @@ def test_alias_list_that_has_the_repeated_header_counts_each_column(load_query):
 INDEX_QUERIES = [
     "SELECT id, x FROM t AS u(id, dose, b, x)",
     "SELECT id, x FROM main.t u(id, dose, b, x)",
+    "SELECT id, x FROM (SELECT * FROM (SELECT * FROM t)) AS u(id, dose, b, x)",
+    "SELECT id, x FROM (SELECT DISTINCT ON (id) * REPLACE (1 AS id) FROM t) AS u(id, dose, b, x)",
     "SELECT id, x FROM (SELECT t.* FROM t WHERE (true)) AS u(id, dose, b, x)",
     "WITH u(id, dose, b, x) AS NOT MATERIALIZED (SELECT t.* FROM t) SELECT id, x FROM u",
     "WITH p AS (FROM t), q AS (SELECT * FROM p) SELECT id, x FROM q AS u(id, dose, b, x)",
@@ -236,7 +238,9 @@ def test_column_index_counts_headers_that_share_a_name(load_query, sql, headers)
     assert load_query(sql, t=f"id,{headers},weight,height\n1,5,9,70,180\n") == [70]
 
 
-@pytest.mark.parametrize("sql", INDEX_QUERIES)
+@pytest.mark.parametrize(
+    "sql", [*INDEX_QUERIES, "SELECT id, x FROM (SELECT unnest(q) FROM (FROM t) q) u(id, a, b, x)"]
+)
 def test_column_index_after_an_unnamed_column_is_refused(load_query, sql):
     with pytest.raises(LoadError, match="has no letter or digit"):
         load_query(sql, t="id,#,dose,weight,height\n1,5,9,70,180\n")
@@ -250,6 +254,10 @@ def test_column_index_after_an_unnamed_column_is_refused(load_query, sql):
         "WITH m(id, x) AS (SELECT id, 5 * count(*) FROM t GROUP BY id) FROM m",
         "WITH m(id, x, y) AS (SELECT id, x, 2 * 3 FROM t) FROM m",
         "FROM (SELECT id, x FROM t) AS u(id, x)",
+        "WITH m(id, x) AS (SELECT id, x FROM (SELECT *, row_number() OVER () FROM t)) FROM m",
+        "WITH m(id, x) AS (SELECT 1, 5 WHERE EXISTS (SELECT * FROM t)) FROM m",
+        "WITH m(id, x) AS (SELECT id, 4 + count(t) FROM t GROUP BY id) FROM m",
+        "WITH m(id, x) AS (SELECT id, parse_integer(x) * parse_integer(id) FROM t) FROM m",
         "FROM t WHERE t BETWEEN lower(t) AND 'z'",
     ],
 )
@@ -261,6 +269,23 @@ def test_alias_list_counts_a_repeated_header_in_files_with_different_columns(loa
     header = "id,dose,dose,weight,height"
     tables = {"t/1": f"{header}\n1,5,9,70,180\n", "t/2": f"{header},note\n2,5,9,60,170,a\n"}
     assert load_query("SELECT id, x FROM t AS u(id, a, b, x)", **tables) == [70, 60]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="staging merges a repeated header")
+def test_union_all_counts_each_column_of_a_repeated_header(load_query):
+    tables = {
+        "a": "id,dose,dose,weight,note\n1,5,9,70,a\n",
+        "b": "id,note,dose,weight,note\n2,b,9,60,c\n",
+    }
+    sql = "SELECT id, weight AS x FROM (FROM a UNION ALL FROM b)"
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(sql, **tables) == [70, 60]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="any alias list adds placeholder columns")
+def test_repeated_header_can_be_excluded_from_group_by_all(load_query):
+    sql = 'SELECT * EXCLUDE ("Complete?"), count(*) AS x FROM t, range(1) AS r(a) GROUP BY ALL'
+    assert load_query(sql, t=REDCAP_EXPORT) == [3]
 
 
 def test_preferred_spelling_of_a_header_keeps_its_index(load_query):

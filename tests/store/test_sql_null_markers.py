@@ -126,6 +126,12 @@ def test_no_marker_matches_a_constant_with_a_nonzero_digit():
     assert not re.search("[1-9]", "".join(COMMON_NULL_TOKENS))
 
 
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the grouping check ignores the filter")
+def test_grouping_after_a_filter_that_excludes_the_marker_needs_no_option(load_query):
+    sql = ROW_COUNT_QUERY.format("SELECT DISTINCT id, v FROM t WHERE v LIKE 'E11%'")
+    assert load_query(sql, {"t.csv": "id,v\n1,E11\n1,E11\n1,NA\n1,\n"}) == [10]
+
+
 def test_marker_beside_a_pattern_of_words_needs_no_option(load_query):
     sql = FLAG_QUERY.format("coalesce(v, '') LIKE 'sep%'")
     assert load_query(sql, create_table(["sepsis", "NULL"])) == [10, 0]
@@ -191,6 +197,19 @@ def test_grouping_with_a_sole_or_handled_marker_needs_no_option(load_query, subq
     assert load_query(ROW_COUNT_QUERY.format(subquery), files) == [20]
 
 
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "FROM range(1) LEFT JOIN (SELECT DISTINCT * FROM t) ON range = 0",
+        "FROM range(1) LEFT JOIN (FROM t QUALIFY row_number() OVER (PARTITION BY v) = 1) ON true",
+        "SELECT id, CASE WHEN id = '1' THEN v END FROM (SELECT DISTINCT * FROM t)",
+    ],
+)
+def test_null_added_after_a_grouping_needs_no_option(load_query, subquery):
+    files = {"t.csv": "id,v\n1,NA\n1,NA\n1,sepsis\n"}
+    assert load_query(ROW_COUNT_QUERY.format(subquery), files) == [20]
+
+
 UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not traced")
 
 
@@ -202,6 +221,7 @@ UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="
         pytest.param(
             "SELECT t.id FROM t JOIN t AS u ON t.w IS NOT DISTINCT FROM u.w", 4, marks=UNTRACED
         ),
+        ("SELECT DISTINCT id, left(w, 1) FROM t", 1),
         pytest.param("SELECT DISTINCT id, lag(v) OVER () FROM t", 1, marks=UNTRACED),
         pytest.param("SELECT DISTINCT *, nullif(w, 'NA') FROM t", 1, marks=UNTRACED),
     ],

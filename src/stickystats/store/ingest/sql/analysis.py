@@ -178,7 +178,7 @@ class QueryAnalysis:
                 f"NULL, but {describe_key_token(text)}"
             )
         self._marker_checker.check_uses(self.get_constants)
-        self._marker_checker.check_groupings(self._text_tracer.null_extended_origins)
+        self._marker_checker.check_groupings()
         if not self._options.rebinding_markers:
             self._marker_checker.check_reads(self._marker_tracer.reads, self.get_constants)
 

@@ -13,7 +13,6 @@ from stickystats.store.ingest.sql.marker_reads import MarkerRead
 from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
-    Origins,
     apply_steps,
     format_argument,
     get_input_columns,
@@ -46,7 +45,7 @@ class MarkerChecker:
         self._uses: list[TextUse] = []
         self._orderings: list[MarkerRead] = []
         self._constants: defaultdict[InputColumn, set[str]] = defaultdict(set)  # In lower case.
-        self._groupings: list[tuple[Origins, dict[InputColumn, set[str]]]] = []
+        self._groupings: list[tuple[TextUse, dict[InputColumn, set[str]]]] = []
 
     def record_use(self, use: TextUse) -> None:
         """Call this in plan order: a comparison handles a marker only for later groupings."""
@@ -55,7 +54,7 @@ class MarkerChecker:
             self._constants[column.remove_steps()].update(map(str.lower, use.literals))
         if use.kind == "null_safe" or (use.kind == "equality" and not use.is_comparison):
             constants = {it: set(self._constants[it.remove_steps()]) for it in columns}
-            self._groupings.append((use.origins, constants))
+            self._groupings.append((use, constants))
         if use.kind == "order" and not use.is_comparison:
             self._orderings.append(MarkerRead(use.origins))
         is_comparison = use.kind == "equality" and use.is_comparison and not use.ignores_markers
@@ -89,10 +88,10 @@ class MarkerChecker:
                     if self._facts.query_texts(query, [], apply_steps(column, text)):
                         raise LoadError(_describe_marker(column, text, "read as a value"))
 
-    def check_groupings(self, null_extended_origins: Origins) -> None:
+    def check_groupings(self) -> None:
         """Raise LoadError if DISTINCT, a grouping or a set operator separates missing values."""
-        extended_columns = {it.remove_steps() for it in get_input_columns(null_extended_origins)}
-        for origins, constants_by_column in self._groupings:
+        for use, constants_by_column in self._groupings:
+            extended_columns = get_input_columns(use.null_extended_origins)
             inputs = {it.remove_steps() for it in constants_by_column}
             for column, constants in constants_by_column.items():
                 for text in self._list_markers(column, constants, is_join=False):
@@ -103,8 +102,8 @@ class MarkerChecker:
                     }
                     if (
                         markers - {text}
-                        or inputs & extended_columns
-                        or origins & _TYPED_ORIGINS
+                        or any(it.remove_steps() in inputs for it in extended_columns)
+                        or use.origins & _TYPED_ORIGINS
                         or any(map(self._facts.has_nulls, inputs))
                     ):
                         effect = "distinguish from NULL or from another marker of a missing value"

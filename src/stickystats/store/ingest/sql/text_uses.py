@@ -112,6 +112,7 @@ class TextUse:
     function: str = ""  # For "pattern" and "other".
     is_partial: bool = False  # It is within an aggregate, and another one counts every row.
     ignores_markers: bool = False  # It is the comparison in `try_cast(nullif(x, '') AS INT)`.
+    null_extended_origins: Origins = frozenset()  # For a grouping: the tracer's at that operator.
 
 
 class PlanTracer:
@@ -131,7 +132,7 @@ class PlanTracer:
         self._operator_kind = ""
         self._result: Columns = None
         self.scanned_views: set[str] = set()
-        self.null_extended_origins = Origins()  # An outer join, UNION or CASE may add NULL.
+        self._null_extended_origins = Origins()  # An outer join, UNION or CASE may add NULL.
 
     def get_result_origins(self, index: int) -> Origins:
         """Return the origins of a column of the plan that was traced last."""
@@ -181,14 +182,14 @@ class PlanTracer:
             for field in ("groups", "distinct_targets")
         )
         expressions = self._trace_expressions(node.pop("expressions", ()), inputs)
-        self._uses += [TextUse("equality", it) for it in groups + targets]
+        self._add_groupings(groups + targets)
         other_origins = self._trace_expression(
             [it for name, it in node.items() if name not in _UNTRACED_FIELDS], inputs
         )
         if kind in _WRITING_OPERATORS:  # The defaults, and the actions of a MERGE.
             expressions.append(other_origins)
         for side in _NULL_EXTENDED_SIDES.get(node.get("join_type", ""), ()):
-            self.null_extended_origins |= Origins().union(*children[side] or [self._all_origins])
+            self._null_extended_origins |= Origins().union(*children[side] or [self._all_origins])
         for field, side in _PROJECTION_MAP_SIDES.items():
             if node.get(field) and (columns := children[side]):
                 children[side] = [self._get_origins(columns, index) for index in node[field]]
@@ -231,9 +232,9 @@ class PlanTracer:
             outputs = [Origins().union(*inputs[index::width]) for index in range(width)]
             for index, origins in enumerate(inputs):
                 if not get_input_columns(origins):
-                    self.null_extended_origins |= outputs[index % width]
+                    self._null_extended_origins |= outputs[index % width]
             if kind in ("EXCEPT", "INTERSECT") or node.get("setop_all") is False:
-                self._uses += [TextUse("equality", it) for it in outputs]
+                self._add_groupings(outputs)
             return outputs
         return self._trace_table(kind, node, inputs, Origins().union(*expressions))
 
@@ -322,11 +323,11 @@ class PlanTracer:
                 if field not in ("orders", "order_bys", "arg_orders", "partitions"):
                     origins |= nested
             for partition in node.get("partitions", ()):
-                self._uses.append(TextUse("equality", self._trace_expression(partition, inputs)))
+                self._add_groupings([self._trace_expression(partition, inputs)])
         origins = self._derive_origins(node, operands, origins)
         branches = [it["then_expr"] for it in node.get("case_checks", ())]
         if branches and any(map(_is_null, [*branches, node["else_expr"]])):
-            self.null_extended_origins |= origins
+            self._null_extended_origins |= origins
         return origins
 
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
@@ -404,7 +405,7 @@ class PlanTracer:
             self._uses.append(TextUse("order", origins))
         elif is_distinct or _GROUPING_FUNCTION.fullmatch(function):
             if function not in _COLLECTING_FUNCTIONS:  # These keep each spelling.
-                self._uses += [TextUse("equality", it) for it in operands]
+                self._add_groupings(operands)
         elif _SUBSTRING_FUNCTION.fullmatch(function):
             self._uses.append(TextUse("substring", operands[0]))
             if function.startswith("regexp_extract"):
@@ -447,7 +448,12 @@ class PlanTracer:
     def _add_null_safe_comparison(self, comparison: str, operands: list[Origins]) -> None:
         """`x IS DISTINCT FROM y` treats two NULLs as equal, as a grouping does."""
         if comparison.endswith("DISTINCT_FROM") and all(map(get_input_columns, operands)):
-            self._uses.append(TextUse("null_safe", Origins().union(*operands)))
+            self._add_groupings([Origins().union(*operands)], "null_safe")
+
+    def _add_groupings(self, keys: list[Origins], kind: str = "equality") -> None:
+        """A NULL that a later operator adds cannot reach `keys`."""
+        extended_origins = self._null_extended_origins
+        self._uses += [TextUse(kind, it, null_extended_origins=extended_origins) for it in keys]
 
     def _add_pattern(self, function: str, operands: list[Origins]) -> None:
         function = function.removeprefix("!").removeprefix("not_")

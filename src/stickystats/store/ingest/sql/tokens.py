@@ -163,9 +163,19 @@ def _list_reserved_keywords() -> set[str]:
         return {name for (name,) in cursor.execute(query).fetchall()}
 
 
-def _find_expanded_names(codes: str, words: list[str]) -> set[str]:
-    """Return the words that occur outside every SELECT whose list has no `*` or COLUMNS."""
+def _is_multiplication(codes: str, words: list[str], index: int) -> bool:
+    if codes[index - 1 : index + 2] == ")*n":
+        return words[index + 1].lower() not in ("exclude", "replace", "rename")
+    return bool(_MULTIPLICATION.match(codes, index))
+
+
+def _find_expanded_names(codes: str, words: list[str], is_result_only: bool = False) -> set[str]:
+    """Return the words that occur outside every SELECT whose list has no `*` or COLUMNS.
+
+    With `is_result_only`, also skip such a SELECT's subqueries, unless `unnest` may expand a row.
+    """
     names, has_named_list = set(), [False]  # Per level of parentheses.
+    skips_subqueries = is_result_only and "unnest" not in map(str.lower, words)
     for index, code in enumerate(codes):
         if code == "(":
             has_named_list.append(False)
@@ -173,10 +183,12 @@ def _find_expanded_names(codes: str, words: list[str]) -> set[str]:
             has_named_list = has_named_list[:-1] or [False]
         elif code == "C":  # It also expands within a function's arguments.
             has_named_list = [False] * len(has_named_list)
-        elif _MULTIPLICATION.match(codes, index):
+        elif _is_multiplication(codes, words, index):
             continue
         elif code in "S*UE;":
             has_named_list[-1] = code == "S"
+        elif skips_subqueries and any(has_named_list):
+            continue
         elif not has_named_list[-1] and not codes.startswith(".", index + 1):
             names.add(words[index].lower())
     return names
@@ -199,12 +211,13 @@ def _find_aliased_names(codes: str, words: list[str]) -> set[str]:
         if codes[start - 1 : start + 1] == "n(":  # A table function or a macro.
             names.add(words[start - 1].lower())
         else:
-            names |= _find_expanded_names(codes[start:end], words[start:end])
+            names |= _find_expanded_names(codes[start:end], words[start:end], is_result_only=True)
     definitions = []
     for match in _DEFINITION.finditer(codes):
         name, start = words[match.start()].lower(), match.end()
         end = closing_indexes.get(start) or f"{codes};".index(";", start)
-        definitions.append((name, _find_expanded_names(codes[start:end], words[start:end])))
+        body_names = _find_expanded_names(codes[start:end], words[start:end], is_result_only=True)
+        definitions.append((name, body_names))
         if match["aliases"] and words[match.start() - 1].lower() not in ("macro", "function"):
             names.add(name)
     for name, expanded_names in reversed(definitions):  # A definition precedes its uses.
