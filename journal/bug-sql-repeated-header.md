@@ -26,5 +26,6 @@ the numbering, so an alias list named the wrong column. The pattern now requires
 Later fixes cover [an alias list where the header is not numbered](bug-sql-alias-list-miscounts.md) and
 [an undeclared `NA` under `DISTINCT *`](bug-sql-distinct-null-marker.md).
 
-**Also open.** A tester (a model) found that `UNION ALL` of tables that repeat different headers shifts columns, and that `* EXCLUDE`
-is refused beside an unrelated alias list. No fix was tried. A false refusal of alias lists over subqueries is fixed.
+**Independent check.** A tester (a model) found that `UNION ALL` of tables that repeat different headers shifted columns. It now gets
+the placeholders too. Treating it wholly like an alias list failed, since that refuses pandas' unnamed index column. A false refusal
+of alias lists over subqueries is fixed. `* EXCLUDE` of a repeated header can still be refused beside either.

@@ -271,7 +271,15 @@ def test_alias_list_counts_a_repeated_header_in_files_with_different_columns(loa
     assert load_query("SELECT id, x FROM t AS u(id, a, b, x)", **tables) == [70, 60]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="staging merges a repeated header")
+@pytest.mark.parametrize("header", [",dose", "dose,dose"])
+@pytest.mark.parametrize(
+    "template", ["{}", "SELECT id, x FROM ({})", "CREATE TABLE u AS {}; FROM u"]
+)
+def test_union_all_ignores_unused_columns_without_a_unique_header(load_query, header, template):
+    tables = {name: f"{header},id,x\n0,5,{key},70\n" for key, name in enumerate("ab", 1)}
+    assert load_query(template.format("FROM a UNION ALL FROM b"), **tables) == [70, 70]
+
+
 def test_union_all_counts_each_column_of_a_repeated_header(load_query):
     tables = {
         "a": "id,dose,dose,weight,note\n1,5,9,70,a\n",

@@ -61,7 +61,7 @@ class Query:
     created_names: set[str]  # Of the tables and views that the query always creates.
     fallback_names: set[str]  # Of those that it creates `IF NOT EXISTS`.
     positional_names: set[str]  # Of tables whose columns it uses by index, or as a whole row.
-    indexed_names: set[str]  # Those of `positional_names` under an alias list, or beside `#2`.
+    indexed_names: set[str]  # Of tables under an alias list, or beside `#2` or UNION ALL.
     column_patterns: set[str]  # The strings in `COLUMNS(...)` and in `* LIKE ...`.
     words: set[str]  # Every name and string, folded. One of them selects a struct's field.
 
@@ -115,6 +115,9 @@ def analyze_query(sql: str) -> Query:
         indexed_names = set(map(str.lower, words))
     elif _UNATTRIBUTED_POSITIONAL_USE.search(codes):
         positional_names |= _find_expanded_names(codes, words)
+    positional_names |= indexed_names
+    if any(words[it.end()].lower() != "by" for it in re.finditer("UL(?=.)", codes)):
+        indexed_names |= _find_expanded_names(codes, words)
     return Query(
         sql,
         names,
@@ -123,7 +126,7 @@ def analyze_query(sql: str) -> Query:
         union_views,
         created_names,
         fallback_names,
-        positional_names | indexed_names,
+        positional_names,
         indexed_names,
         _find_column_patterns(codes, words),
         set(map(fold_name, words)),
