@@ -1,7 +1,10 @@
 """Excluding a subtotal from one aggregate does not permit another one to count it."""
 
+from unittest.mock import patch
+
 import pytest
 
+from stickystats.store.ingest.sql.aggregated_scans import Scan
 from stickystats.store.options import LoadError
 from tests.store import test_sql_misreads
 
@@ -30,3 +33,17 @@ def test_each_aggregate_must_exclude_the_subtotal(load_query, sql):
             load_query(sql.format(condition), FILES)
     for condition in ("ward <> 'Total'", "ward IN ('North', 'South')"):
         assert load_query(sql.format(condition), FILES) == [20]
+
+
+def test_scan_count_is_linear_in_the_statement_count(load_query):
+    statement_count = 12
+    sql = "CREATE TABLE a0 AS FROM t WHERE ward <> 'Total';"
+    for index in range(statement_count):
+        sql += (
+            f"CREATE TABLE a{index + 1} AS FROM a{index} "
+            f"JOIN (SELECT DISTINCT id FROM a{index} WHERE ward <> 'W{index}') USING (id);"
+        )
+    sql += f"SELECT id, count(*) AS x FROM a{statement_count} GROUP BY id"
+    with patch.object(Scan, "add_uses", autospec=True, side_effect=Scan.add_uses) as add_uses:
+        assert load_query(sql, FILES) == [20]
+    assert add_uses.call_count < 50 * statement_count

@@ -46,3 +46,24 @@ def test_filter_that_rejects_the_marker_needs_no_option(load_query, condition):
     assert load_query(COUNT_QUERY.format(f"WHERE {condition}"), FILES) == [10]
     sql = f"SELECT id, count(*) FILTER ({condition}) AS x FROM t GROUP BY id"
     assert load_query(sql, FILES) == [10, 0]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "'{1}' = {0}",
+        "'{1}' IN ({0}, w)",
+        "{0} IN ['{1}', 'I10']",
+        "list_contains(['{1}', 'I10'], {0})",
+        "{0} GLOB '{1}*'",
+        "{0} LIKE '{1}%' ESCAPE '!'",
+    ],
+)
+def test_constant_test_is_refused_only_if_the_marker_satisfies_it(load_query, condition):
+    files = {"t.csv": "id,v,w\n1,N18.5,I11\n2,NULL,I12\n"}
+    sql = COUNT_QUERY.format(f"WHERE {condition}")
+    assert load_query(sql.format("v", "N18.5"), files) == [10]
+    with pytest.raises(LoadError, match="pass --null 'NULL'"):
+        load_query(sql.format("left(v, 1)", "N"), files)
+    with pytest.raises(LoadError, match="pass --null 'NULL'"):
+        load_query(COUNT_QUERY.format(f"WHERE NOT ({condition.format('v', 'I10')})"), files)

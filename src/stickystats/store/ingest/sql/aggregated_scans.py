@@ -20,15 +20,33 @@ _NUMERIC_TYPE = re.compile("INT|FLOAT|DOUBLE|DECIMAL")
 @dataclass(frozen=True)
 class Scan:
     view: str
-    uses: frozenset[TextUse] = frozenset()  # Of the operators that its rows have passed.
+    # What the operators that its rows have passed compare each column with. None is every text.
+    constants: frozenset[tuple[InputColumn, str | None]] = frozenset()
 
     def add_uses(self, uses: Sequence[TextUse]) -> "Scan":
-        return Scan(self.view, self.uses.union(it for it in uses if it.kind != "cast"))
+        constants = (
+            (column, text)
+            for use in uses
+            for column in use.origins
+            if use.kind != "cast" and isinstance(column, InputColumn) and column.view == self.view
+            for text in ([None] if use.kind in ("constant", "group") else use.literals)
+        )
+        return Scan(self.view, self.constants.union(constants))
 
-    def covers_constant(self, column: InputColumn, text: str) -> bool:
+    def covers_constant(self, column: InputColumn, text: str | None) -> bool:
         """Return whether a use compares `column` with `text`, or selects or groups its values."""
-        uses = (it for it in self.uses if column in it.origins)
-        return any(it.kind in ("constant", "group") or text in it.literals for it in uses)
+        return (column, None) in self.constants or (column, text) in self.constants
+
+
+def _merge_scans(scans: set[Scan]) -> set[Scan]:
+    """Return one scan per view, which covers the constants that all scans of that view cover."""
+    scans_by_view: dict[str, Scan] = {}
+    for scan in scans:
+        other = scans_by_view.get(scan.view, scan)
+        constants = {it for it in scan.constants if other.covers_constant(*it)}
+        constants |= {it for it in other.constants if scan.covers_constant(*it)}
+        scans_by_view[scan.view] = Scan(scan.view, frozenset(constants))
+    return set(scans_by_view.values())
 
 
 class ScanTracer(DependencyTracer):
@@ -53,7 +71,8 @@ class ScanTracer(DependencyTracer):
         self._scans, self._groups = set(), node.get("groups", [])
         self._first_use_index = len(self._uses)
         outputs = super()._trace_operator(node)
-        scans = {it.add_uses(self._uses[self._first_use_index :]) for it in self._scans}
+        uses = self._uses[self._first_use_index :]
+        scans = {it.add_uses(uses) for it in _merge_scans(self._scans)}
         if kind in ("GET", "CTE_REF"):
             table = node.get("cte_index", (node.get("function_data") or {}).get("table"))
             scans |= self._scans_by_table.get(table, set())

@@ -153,7 +153,7 @@ class InputFacts:
             SELECT min(value), max(value) FROM texts
             GROUP BY _fold_spellings(value, $rules)
             HAVING count(*) > 1
-                AND ({not literals} OR count(DISTINCT value IN $literals::VARCHAR[]) = 2)
+                AND ({not literals} OR count(DISTINCT list_has($literals::VARCHAR[], value)) = 2)
             """
         row = self.query_texts(
             query, columns, constants, literals=[*literals], rules=" ".join(rules)

@@ -23,8 +23,10 @@ from stickystats.store.ingest.sql.text_uses import PlanTracer
 _EXEMPT_NODE = re.compile(r"OPERATOR_(CAST|IS_NULL|IS_NOT_NULL)|(A|DE)SCENDING")
 _EXEMPT_FUNCTION = re.compile(r"_parse_\w+|(try_)?strptime|typeof|error|count|struct_extract")
 _BOOLEAN_FUNCTION = re.compile(
-    r"!?~~\*?|(starts|ends)_with|prefix|suffix|\^@|contains|regexp_(matches|full_match)"
+    r"!?~~[*~]?|i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains"
+    r"|regexp_(matches|full_match)"
 )
+_LIST_SEARCH = re.compile(r"(list_|array_)?(contains|has)")
 _OPERATORS = {
     "COMPARE_EQUAL": "=",
     "COMPARE_NOTEQUAL": "<>",
@@ -107,6 +109,9 @@ class MarkerTracer(PlanTracer):
         if kind.startswith("COMPARE_") and all(map(get_input_columns, operands)):
             self._add_column_comparison(kind, operands, is_predicate)
             return
+        if is_predicate and not is_computed(origins) and (test := _format_reversed_test(node)):
+            self.reads += (MarkerRead(it, test) for it in operands[1:])
+            return
         tests = []
         if (is_predicate or kind.endswith("DISTINCT_FROM")) and not is_computed(origins):
             _, conjuncts = self._predicates.get(id(node), (node, [node]))
@@ -135,8 +140,7 @@ def _format_test(node: Node, subject: str) -> str | None:
         return None
     arguments = list(map(format_argument, constants))
     if get_type(operand)["id"] != "VARCHAR":
-        is_search = re.fullmatch(r"(list_|array_)?(contains|has)", function)
-        return f"value = {arguments[0]}" if is_search else None
+        return f"value = {arguments[0]}" if _LIST_SEARCH.fullmatch(function) else None
     if node["type"] == "COMPARE_BETWEEN":
         return f"value BETWEEN {' AND '.join(arguments)}"
     if node["type"] in _OPERATORS:
@@ -144,6 +148,21 @@ def _format_test(node: Node, subject: str) -> str | None:
     if _BOOLEAN_FUNCTION.fullmatch(function):
         return f'"{function}"(value, {", ".join(arguments)})'
     return None
+
+
+def _format_reversed_test(node: Node) -> str | None:
+    """Return SQL over `value` if `node` is like `'a' = x`, `'a' IN (x, y)` or `x IN ['a', 'b']`."""
+    operand = next(iterate_operands(node))
+    if node["type"] in ("COMPARE_EQUAL", "COMPARE_IN"):
+        constants = [get_constant(operand)]
+    elif _LIST_SEARCH.fullmatch(get_function_name(node)):
+        is_list = get_function_name(operand) == "list_value"
+        constants = list(map(get_constant, iterate_operands(operand))) if is_list else []
+    else:
+        return None
+    if not constants or not all(isinstance(it, str) for it in constants):
+        return None
+    return f"value IN ({', '.join(map(format_argument, constants))})"
 
 
 def _is_false(node: Node) -> bool:
