@@ -12,4 +12,5 @@ whose values all have digits.
 
 **Test.** `tests/store/test_sql_zero_dates.py`.
 
-**Limit.** A valid date that an export uses as a marker, such as `1900-01-01`, is a value. So is `00000000`.
+**Limit.** A valid date that an export uses as a marker, such as `1900-01-01`, is a value. Nothing distinguishes it from a real date.
+`00000000` is a marker only among dates.

@@ -66,8 +66,22 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a marker or subtotal is counted")
-@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is counted")
+OPEN_CASES = {
+    "marker_compared_in_another_expression",
+    "marker_in_join_of_word_columns",
+    "sentinel_date",
+    "subtotal_in_case_else",
+}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(case, id=name, marks=OPEN_BUG if name in OPEN_CASES else ())
+        for name, case in CASES.items()
+    ],
+)
 def test_query_is_refused_or_correct(load_query, case):
     with suppress(LoadError):
         assert load_query(case.sql, case.files, INTEGER) == case.expected

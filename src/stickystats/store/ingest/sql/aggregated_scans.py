@@ -1,6 +1,5 @@
 """Finding the constants with which a query compares a scan's rows before each aggregate."""
 
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -12,9 +11,6 @@ from stickystats.store.ingest.sql.origins import (
     get_type,
 )
 from stickystats.store.ingest.sql.text_uses import Columns, DependencyTracer, TextUse
-
-_SELECTING_AGGREGATE = re.compile(r"min|any_value|arbitrary|first|bool_(or|and)")
-_NUMERIC_TYPE = re.compile("INT|FLOAT|DOUBLE|DECIMAL")
 
 
 @dataclass(frozen=True)
@@ -107,9 +103,7 @@ class ScanTracer(DependencyTracer):
 
 
 def _is_row_sensitive(node: Node) -> bool:
-    """Return whether `node` is an aggregate that counts, adds or collects a summary row."""
-    if node.get("type") not in ("BOUND_AGGREGATE", "WINDOW_AGGREGATE"):
+    """Return whether `node` is a window function or an aggregate, except an extreme of text."""
+    if not str(node.get("type")).startswith(("BOUND_AGGREGATE", "WINDOW_")):
         return False
-    if get_function_name(node) == "max":
-        return bool(_NUMERIC_TYPE.search(get_type(node)["id"]))
-    return not _SELECTING_AGGREGATE.fullmatch(get_function_name(node))
+    return get_function_name(node) not in ("min", "max") or get_type(node)["id"] != "VARCHAR"

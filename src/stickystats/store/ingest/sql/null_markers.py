@@ -26,6 +26,7 @@ from stickystats.store.options import LoadError, LoadOptions
 _EXPORTER_MARKERS = {"NULL", "null", "(null)", "\\N", "NA", "<NA>", "NaN", "nan", "NaT", "#N/A"}
 # MySQL's missing date, with an optional time of day.
 _ZERO_DATE = re.compile(r"(0000[-/.]00[-/.]00|00[-/.]00[-/.]0000)([ T][0:.]+Z?)?")
+_COMPACT_ZERO_DATE = "00000000"  # Among other numbers, it is a value.
 _TYPED_ORIGINS = {Computed.INTEGER, Computed.FRACTION, Computed.DATE, Computed.TIMESTAMP}
 _MARKER_QUERY = r"""
     SELECT list(value) FILTER (list_contains($tokens, lower(value))),
@@ -137,6 +138,8 @@ class MarkerChecker:
                 row = self._facts.query_texts(_MARKER_QUERY, [column], tokens=[*COMMON_NULL_TOKENS])
             texts, has_words = row or ((), False)
             markers = {*(texts or ()), *filter(_ZERO_DATE.fullmatch, examples)}
+            if _COMPACT_ZERO_DATE in examples and has_dates(examples - {_COMPACT_ZERO_DATE}):
+                markers.add(_COMPACT_ZERO_DATE)
             self._markers[column] = markers, has_words and not has_dates(examples)
         return self._markers[column]
 
@@ -151,7 +154,7 @@ def _is_marker_retained(column: InputColumn, text: str) -> bool:
 
 def _describe_marker(column: InputColumn, text: str, effect: str) -> str:
     # Staging refuses a token with a digit as ambiguous unless the option names its column.
-    token = f"{column.name}={text}" if _ZERO_DATE.fullmatch(text) else text
+    token = f"{column.name}={text}" if text.startswith("00") else text
     return (
         f"column {column.name!r} of {column.view} has the text {text!r}, which the query would "
         f"{effect}; if it marks a missing value, pass --null {quote_token(token)}, and if it is a "

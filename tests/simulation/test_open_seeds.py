@@ -1,0 +1,10 @@
+"""Seeds that show an open bug. A change of timing can make one pass without a fix."""
+
+import pytest
+
+from tests.simulation.runner import run_seeds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order of publications is lost")
+def test_recovered_shared_draw_keeps_its_payer():
+    assert run_seeds([1356231])[1] == []
