@@ -8,3 +8,5 @@
 **Fix.** The leader repeats the comparison until each differing replica's digest shows that it knows of its divergence.
 
 **Test.** `test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest` in `tests/consensus/test_comparison.py`.
+
+**Open.** A tester (a model) showed the same for the last range of records in a pass, without real processes. No fix was tried.

@@ -6,6 +6,7 @@
 
 **Cause.** On the old snapshot, the margin resolves to the cost of a superseded `rho` request, whose redirect any request could follow.
 
-**Fix.** A redirect that can widen intervals lists the digests of its requests, so the margin gets `snapshot_retired`.
+**Fix.** A redirect that can widen intervals is marked, and a margin gets `snapshot_retired`. Listing its requests' digests
+failed: a third tester (a model) showed that reworded repeats then lost their keys, and a 17th spelling its release.
 
 **Tests.** The last two of `tests/coordinator/test_pooled_repeats.py`.

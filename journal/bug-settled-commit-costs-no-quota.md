@@ -9,3 +9,8 @@
 **Fix.** The record of an unsettled attempt has its payer. Pooled commits stay exempt.
 
 **Test.** `test_commit_of_a_dropped_site_counts_towards_the_quota_after_its_return`. The simulator's model had the same omission.
+
+**Independent check.** A third tester (a model) found that a merged and refunded request was charged at a second drop, so the payer
+is now recorded at each site's drop.
+
+**Open.** A coordinator's restore loses that quota charge, because a repair exempts unpublished commits. No fix was tried.

@@ -226,3 +226,31 @@ def test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest(m
     request = comparison._request
     cluster.run_for(5000)
     assert comparison._request is request
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the leader does not repeat a pass's last range"
+)
+def test_replica_learns_of_its_divergence_after_a_lost_digest_of_the_last_range(monkeypatch):
+    cluster = start_group()
+    commit_commands(cluster)
+    cluster.run_for(10_000)
+    name, peer = (it for it in cluster.nodes if it != cluster.get_leader())
+    comparison, lost_digests = cluster.nodes[name].replica.comparison, []
+    receive_message = comparison.receive
+
+    def drop_digest_of_last_range(sender, message):
+        key_range = isinstance(message, Digest) and message.request.key_range
+        if sender == peer and key_range and key_range[1] is None and not lost_digests:
+            lost_digests.append(message)
+        else:
+            receive_message(sender, message)
+
+    monkeypatch.setattr(comparison, "receive", drop_digest_of_last_range)
+    change_record(cluster, name, 70)
+    leader_comparison = cluster.nodes[cluster.get_leader()].replica.comparison
+    leader_comparison._pass_end_ms = float("-inf")  # Starts the next pass.
+    cluster.run_for(30_000)
+    if not lost_digests or name not in leader_comparison.diverged_names:
+        pytest.fail(f"the pass lost no digest, or did not detect the changed record of {name}")
+    assert list_diverged_names(cluster) == [name]

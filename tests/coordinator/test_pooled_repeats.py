@@ -5,6 +5,7 @@ import json
 import pytest
 
 from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.model import MAX_SOURCES
 from stickystats.query.errors import InvalidRequest
 from tests.support.coordinator_log import DATASET, SITES, CoordinatorLog, build_admit_command
 
@@ -78,3 +79,24 @@ def test_pinned_margin_does_not_follow_a_redirect_to_more_sites():
     log.finish_roster_change()
     refusal = log.admit_count({"margin": 44}, snapshot=snapshot).refusal
     assert refusal is not None and refusal.code == "snapshot_retired"
+
+
+def test_poll_of_an_unstored_source_follows_the_redirect_of_a_fixed_cost():
+    log = CoordinatorLog()
+    for space_count in range(MAX_SOURCES + 1):
+        count = {"rho": 1, "where": f"age >{' ' * space_count}1"}
+        old_id = log.admit_count(count, output="pooled").release_id
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    assert [log.get_final_release(old_id)] == list(log.requests.values())
+
+
+def test_reworded_pinned_repeat_binds_its_key_after_a_drop():
+    log = CoordinatorLog()
+    fields = {"output": "pooled", "snapshot": log.dataset.network_snapshot_id.hex()}
+    log.admit_count({"rho": 1, "where": "age > 1"}, **fields)
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    assert log.admit_count({"rho": 1, "where": "age >= 2"}, key="key", **fields).refusal is None
+    refusal = log.admit_count({"rho": 2}, key="key").refusal
+    assert refusal is not None and refusal.code == "idempotency_conflict"

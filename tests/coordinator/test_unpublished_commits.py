@@ -118,6 +118,24 @@ def test_readmitted_request_pays_for_the_charges_of_its_earlier_attempt():
     assert account.charged == log.dataset.accounts[SITES[0]].charged
 
 
+def test_commit_of_a_merged_request_costs_the_quota_of_its_last_payer():
+    log = CoordinatorLog()
+    for name in ("ada", "ben"):
+        log.create_analyst(name, "1")
+        log.rotate_snapshot(SITES[2], name)
+        log.admit_count({"rho": 1}, name)
+    log.change_roster(SITES[:2])  # Merges the requests, and refunds the reservation of ben.
+    log.finish_roster_change()
+    log.publish_release(log.admit_count({"rho": 1, "where": "age > 1"}, "ben").release_id)
+    log.change_roster(SITES[:1])
+    log.restart_replica()
+    outcomes = dict.fromkeys(log.machine.state.sites[SITES[1]].unsettled_attempts, True)
+    log.apply_entry(commands.SettleAttempts(SITES[1], POSITION, outcomes))
+    quotas = log.machine.admission.ledger.quotas
+    for name in ("ada", "ben"):
+        assert quotas.get_account(name, DATASET).charged == quotas.get_total(name, DATASET)
+
+
 def test_commit_of_a_dropped_site_counts_towards_the_quota_after_its_return():
     log = CoordinatorLog()
     log.create_analyst("ada", "1")
@@ -128,3 +146,18 @@ def test_commit_of_a_dropped_site_counts_towards_the_quota_after_its_return():
     log.rotate_snapshot(SITES[2], "s1")
     refusal = log.admit_count({"rho": 1}, "ada").refusal
     assert refusal is not None and refusal.code == "quota_exceeded"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repair charges no quota for an unpublished commit"
+)
+def test_repair_recovers_the_quota_charge_of_a_settled_commit():
+    coordinator = RestorableCoordinator()
+    coordinator.apply_command(CREATE_ANALYST)
+    site, attempt = coordinator.sites["site-a"], coordinator.machine.state.last_attempt + 1
+    site.send_calls(replace(create_prepare(attempt, [FIRST]), analyst="ada"))
+    site.send_calls(Commit(DATASET, attempt))
+    site.send_calls(Abort(DATASET, attempt))  # The lost settlement, which charged ada's quota.
+    report_charges(coordinator, site)
+    account = coordinator.machine.admission.ledger.quotas.get_account("ada", DATASET)
+    assert account.charged == site.dataset.charged

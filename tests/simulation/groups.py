@@ -292,8 +292,8 @@ class CoordinatorGroup(Group):
             model.check_settlement(entry.site, number, roster, draws, is_charged)
             if is_charged:
                 # `check_recovery` independently requires every quota charge that was lost.
-                if attempt.payer:
-                    model.charge_settled_draws(attempt.payer, entry.site, draws)
+                if payer := state.sites[entry.site].unsettled_payers.get(number, attempt.payer):
+                    model.charge_settled_draws(payer, entry.site, draws)
                 elif may_have_lost_quota_charge(state, number):
                     model.sites[entry.site].record_unpublished_charges(draws, model.last_attempt)
                 model.sites[entry.site].recorded_draws |= draws

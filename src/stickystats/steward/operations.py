@@ -292,7 +292,8 @@ def _has_intact_store(client: StewardClient, key: StoreKey) -> bool:
     """Return whether a replica verifies the store within LIST_TIMEOUT_S, and would scan it."""
     listings = client.call_replicas(methods.ListStoreFiles(key), LIST_TIMEOUT_S)
     holders = [name for name, files in listings.items() if isinstance(files, dict) and files]
-    answers = client.call_replicas(methods.CanServeStore(key), LIST_TIMEOUT_S) if holders else {}
+    request = methods.CanServeStore(key, ignores_other_stores=True)
+    answers = client.call_replicas(request, LIST_TIMEOUT_S) if holders else {}
     return any(answers[name] is True for name in holders)
 
 

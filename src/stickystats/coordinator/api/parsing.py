@@ -100,7 +100,8 @@ class BodyParser:
             return None
         try:
             release_id = parsed.get_release_id(network_id)
-            follow_source(machine.archive, release_id, get_source_digest(command.source))
+            source_digest = get_source_digest(command.source)
+            follow_source(machine.archive, release_id, source_digest, command.has_margin)
         except UnknownSource as error:
             return error.redirect if error.redirect.network_snapshot_id else None
         return None

@@ -155,10 +155,9 @@ class Admission:
         is_provisional = command.is_provisional or self._state.cold_start is not None
         rollback_id = self._state.rollback_id if is_provisional else None
         network = self._archive.get_network(network_snapshot_id)
+        release_id = get_release_id(network_snapshot_id, statistic_ids)
         return Request(
-            follow_source(
-                self._archive, get_release_id(network_snapshot_id, statistic_ids), source_digest
-            ),
+            follow_source(self._archive, release_id, source_digest, command.has_margin),
             command.dataset,
             network_snapshot_id,
             command.definitions,

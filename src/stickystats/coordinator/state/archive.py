@@ -70,7 +70,8 @@ class Redirect(Message, frozen=True, tag=2):
     release_id: bytes
     # The other fields are set if the request was canonicalized again; see `redirects`.
     source_digests: tuple[bytes, ...] = ()  # The targets answer only these sources.
-    network_snapshot_id: bytes = b""  # Of every target.
+    # Of every target. If set without `source_digests`, the target answers no `margin`.
+    network_snapshot_id: bytes = b""
     targets_by_source: dict[bytes, bytes] = msgspec.field(default_factory=dict)  # If another.
     # Empty unless the sources differ in their targets. An empty id stands for a refusal.
     targets_by_analyst: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)
@@ -224,9 +225,8 @@ class Archive:
 
     def put_redirect(self, release_id: bytes, redirect: Redirect) -> None:
         plain = (Redirect.__struct_config__.tag, redirect.release_id)  # As earlier versions wrote.
-        self._records.put(
-            _RELEASE + release_id, encode(redirect if redirect.source_digests else plain)
-        )
+        is_plain = not redirect.source_digests and not redirect.network_snapshot_id
+        self._records.put(_RELEASE + release_id, encode(plain if is_plain else redirect))
 
     def put_refusal(
         self, release_id: bytes, refusal: Refusal, personal_refusals: dict[str, Refusal]

@@ -68,6 +68,8 @@ class Site(msgspec.Struct):
     void_attempts: dict[int, None] = msgspec.field(default_factory=dict, name="sealed_attempts")
     # `authority` is empty because a rollback lost its replacement, and not by a removal.
     is_authority_lost: bool = False
+    # By unsettled attempt: its payer at this site's drop, if not `UnsettledAttempt.payer`.
+    unsettled_payers: dict[int, str] = {}
 
 
 class Invitation(msgspec.Struct):

@@ -48,10 +48,14 @@ def create_redirect(old: Request, targets_by_source: dict[bytes, bytes]) -> Redi
     )
 
 
-def follow_source(archive: Archive, release_id: bytes, source_digest: bytes) -> bytes:
+def follow_source(
+    archive: Archive, release_id: bytes, source_digest: bytes, has_margin: bool = False
+) -> bytes:
     """Return the id that answers a request. Raises `UnknownSource`."""
     while isinstance(redirect := archive.get_release(release_id), Redirect):
         if redirect.source_digests and source_digest not in redirect.source_digests:
+            raise UnknownSource(redirect)
+        if has_margin and redirect.network_snapshot_id and not redirect.source_digests:
             raise UnknownSource(redirect)
         release_id = redirect.targets_by_source.get(source_digest, redirect.release_id)
     return release_id

@@ -39,8 +39,12 @@ def add_unsettled_attempt(
     is_void = not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
         archive.put_unsettled_attempt(number, record)
+        # An earlier drop can have merged the request, and refunded its first payer's reservation.
+        has_other_payer = archive.get_unsettled_attempt(number).payer != payer
         for name in sites:
             state.sites[name].unsettled_attempts[number] = request.dataset
+            if has_other_payer:
+                state.sites[name].unsettled_payers[number] = payer
             if is_void:
                 state.sites[name].void_attempts[number] = None
 
@@ -96,12 +100,14 @@ def settle_attempts(
     for number, is_charged in entry.outcomes.items():
         dataset = state.sites[entry.site].unsettled_attempts.pop(number, None)
         state.sites[entry.site].void_attempts.pop(number, None)
+        payer = state.sites[entry.site].unsettled_payers.pop(number, None)
         if dataset is not None and is_charged:
             record = archive.get_unsettled_attempt(number)
+            payer = record.payer if payer is None else payer
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]
             charges = RecordSiteCharges(
                 *(entry.site, dataset, snapshot, record.definitions, record.costs, entry.position),
                 restricted_ids=messages.get_restricted_ids(record.restrictions, entry.site),
-                origin=messages.ReleaseOrigin(b"", analyst=record.payer),
+                origin=messages.ReleaseOrigin(b"", analyst=payer),
             )
             yield number, charges

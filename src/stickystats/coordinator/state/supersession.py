@@ -242,8 +242,7 @@ class Supersession:
         redirect = Redirect(request.release_id)
         if old.sources and not keeps_votes and self._can_widen_intervals(old, network_id):
             # A later `margin` can resolve to the cost of `old`, and must not follow the redirect.
-            targets = dict.fromkeys(old.list_source_digests(), request.release_id)
-            redirect = create_redirect(replace(old, target_network_id=network_id), targets)
+            redirect = Redirect(request.release_id, network_snapshot_id=network_id)
         self._archive.put_redirect(old.release_id, redirect)
         self._queue.remove_request(old)
         self._add_successor(old, request, keeps_votes)

@@ -134,6 +134,7 @@ class CanServeStore(Request[bool], frozen=True):
     """Return whether the replica could scan this store, and every current one, now."""
 
     key: StoreKey
+    ignores_other_stores: bool = False
 
 
 class GetRowChecksum(Request[RowChecksum | None], frozen=True):

@@ -250,7 +250,8 @@ class StoreSync:
     async def _can_serve_store(self, request: methods.CanServeStore) -> bool:
         is_intact = request.key in self.copies.list_intact_keys()
         is_intact &= self._stores.get_verdict(request.key) not in ("pending", *DISPUTE_MESSAGES)
-        return is_intact and request.key not in self.migration_statuses and self.can_lead()
+        is_intact &= request.key not in self.migration_statuses
+        return is_intact and (request.ignores_other_stores or self.can_lead())
 
     async def _list_store_files(self, request: methods.ListStoreFiles) -> Listing:
         """A hash can outlast the call, and a peer that never answers counts as having no store."""

@@ -106,7 +106,8 @@ def create_estimate(
     admission, network_id = machine.admission, machine.admission.resolve_network(command)
     release_id = get_release_id(network_id, statistic_ids)
     with suppress(Refused):  # `create_request` raises it again.
-        release_id = follow_source(machine.archive, release_id, get_source_digest(command.source))
+        source_digest = get_source_digest(command.source)
+        release_id = follow_source(machine.archive, release_id, source_digest, command.has_margin)
     release = machine.get_release(release_id)
     unpaid_costs: dict[bytes, int] = {}
     charged_ids: set[bytes] = set()
