@@ -9,4 +9,4 @@
 
 **Test.** `test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest` in `tests/consensus/test_comparison.py`.
 
-**Open.** A tester (a model) showed the same for the last range of records in a pass, without real processes. No fix was tried.
+A tester (a model) showed the same for the last range of records in a pass, so the rule also covers ranges.

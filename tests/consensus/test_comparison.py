@@ -228,9 +228,6 @@ def test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest(m
     assert comparison._request is request
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the leader does not repeat a pass's last range"
-)
 def test_replica_learns_of_its_divergence_after_a_lost_digest_of_the_last_range(monkeypatch):
     cluster = start_group()
     commit_commands(cluster)

@@ -225,13 +225,11 @@ class Comparison:
                 if value != common_value and name not in self.diverged_names:
                     logger.error("%s has diverged from its group at index %d", name, request.index)
                     self.diverged_names.add(name)
+            differing = [name for name, value in answers.items() if value != common_value]
+            if not all(self._digests[name].is_diverged for name in differing):
+                return  # Repeat this comparison, since such a replica may have missed a digest.
         if request.key_range is None:
-            # A replica that missed a peer's digest needs another round to find the majority.
-            is_acknowledged = all(
-                value == common_value or self._digests[name].is_diverged
-                for name, value in answers.items()
-            )
-            if common_value and is_acknowledged and len(answers) > len(raft.peer_names):
+            if common_value and len(answers) > len(raft.peer_names):
                 self._compared_index = request.index
         elif self._is_round_complete():
             first_key, end_key = request.key_range
