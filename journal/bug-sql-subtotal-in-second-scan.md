@@ -17,3 +17,6 @@ compares the column with it, selects values of the column, or groups by it. Othe
 **Limit.** A label that some part of the query names is refused only if it is a known phrase and its rows resemble subtotals.
 Any `=`, `IN` or `LIKE` on the column covers its path, even in a `CASE` whose `ELSE` counts the row. Aggregates of
 aggregates are not checked. Nor are `min` and `max` of text: checking them refused a lipid panel with a real `Total`.
+
+**Independent checks.** Testers (models) found exponential time on chained statements, and refusals of `PARTITION BY` the label and
+of `any_value` of a joined table. All three are fixed.

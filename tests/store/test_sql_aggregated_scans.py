@@ -35,6 +35,18 @@ def test_each_aggregate_must_exclude_the_subtotal(load_query, sql):
         assert load_query(sql.format(condition), FILES) == [20]
 
 
+@pytest.mark.parametrize("window", ["row_number() OVER w = 1", "lag(v::INT) OVER w IS NULL"])
+def test_window_partitioned_by_the_label_may_precede_the_filter(load_query, window):
+    rows = f"FROM t WINDOW w AS (PARTITION BY {{}} ORDER BY v::INT DESC) QUALIFY {window}"
+    sql = f"SELECT id, count(*) AS x FROM ({rows}) WHERE ward <> 'Total' GROUP BY id"
+    assert load_query(sql.format("id, ward"), FILES) == [20]
+    with pytest.raises(LoadError, match="'Total' may mark a summary row"):
+        load_query(sql.format("id"), FILES)
+    sql = f"SELECT id, count(*) AS x, count_if(ward <> 'Total') AS y FROM ({rows}) GROUP BY id"
+    with pytest.raises(LoadError, match="'Total' may mark a summary row"):
+        load_query(sql.format("id, ward"), FILES)
+
+
 def test_scan_count_is_linear_in_the_statement_count(load_query):
     statement_count = 12
     sql = "CREATE TABLE a0 AS FROM t WHERE ward <> 'Total';"
@@ -47,3 +59,16 @@ def test_scan_count_is_linear_in_the_statement_count(load_query):
     with patch.object(Scan, "add_uses", autospec=True, side_effect=Scan.add_uses) as add_uses:
         assert load_query(sql, FILES) == [20]
     assert add_uses.call_count < 50 * statement_count
+
+
+@pytest.mark.parametrize("aggregate", ["any_value(sex)", "min(age::INT)", "bool_or(sex = 'f')"])
+def test_selecting_aggregate_of_another_table_needs_no_filter(load_query, aggregate):
+    files = FILES | {"p.csv": "id,sex,age\n1,f,40\n"}
+    sql = (
+        "SELECT id, count(*) FILTER (ward <> 'Total') AS x, {} AS y "
+        "FROM p JOIN t USING (id) GROUP BY id"
+    )
+    assert load_query(sql.format(aggregate), files) == [20]
+    for dependent in ("first(sex ORDER BY v::INT)", f"{aggregate} FILTER (v::INT > 8)"):
+        with pytest.raises(LoadError, match="'Total' may mark a summary row"):
+            load_query(sql.format(dependent), files)

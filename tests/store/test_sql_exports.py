@@ -280,6 +280,15 @@ def test_union_all_ignores_unused_columns_without_a_unique_header(load_query, he
     assert load_query(template.format("FROM a UNION ALL FROM b"), **tables) == [70, 70]
 
 
+def test_union_all_accepts_files_that_repeat_a_header_at_different_indexes(load_query):
+    tables = {
+        "a/1": "id,note,note,x\n1,a,b,70\n",
+        "a/2": "id,x,note,note\n2,50,a,b\n",
+        "b": "id,note,note,x\n3,a,b,60\n",
+    }
+    assert load_query("FROM a UNION ALL FROM b", **tables) == [70, 50, 60]
+
+
 def test_union_all_counts_each_column_of_a_repeated_header(load_query):
     tables = {
         "a": "id,dose,dose,weight,note\n1,5,9,70,a\n",

@@ -8,9 +8,13 @@ from stickystats.store.ingest.sql.origins import (
     Node,
     Origins,
     get_function_name,
+    get_input_columns,
     get_type,
 )
 from stickystats.store.ingest.sql.text_uses import Columns, DependencyTracer, TextUse
+
+# A subtotal only duplicates the joined row of another table, which cannot change their results.
+_SELECTING_AGGREGATES = {"min", "any_value", "arbitrary", "first", "bool_or", "bool_and"}
 
 
 @dataclass(frozen=True)
@@ -87,18 +91,24 @@ class ScanTracer(DependencyTracer):
         return outputs
 
     def _trace_expressions(self, nodes: Sequence[Node], inputs: Columns) -> list[Origins]:
-        groups = [
-            TextUse("group", self._get_origins(inputs, it["index"]))
-            for it in self._groups
-            if "index" in it
-        ]
         outputs = []
         for node in nodes:
             use_count = len(self._uses)
             outputs.append(self._trace_expression(node, inputs))
             if isinstance(node, dict) and _is_row_sensitive(node):
-                uses = groups + self._uses[use_count:]
-                self.aggregated_scans.update(it.add_uses(uses) for it in self._scans)
+                uses = self._uses[use_count:] + [
+                    TextUse("group", self._get_origins(inputs, it["index"]))
+                    for it in node.get("partitions", self._groups)
+                    if "index" in it
+                ]
+                views = {it.view for it in get_input_columns(outputs[-1])}
+                is_selecting = get_function_name(node) in _SELECTING_AGGREGATES
+                is_ordered = node["type"] != "BOUND_AGGREGATE" or node.get("order_bys")
+                self.aggregated_scans.update(
+                    it.add_uses(uses)
+                    for it in self._scans
+                    if it.view in views or is_ordered or not is_selecting
+                )
         return outputs
 
 

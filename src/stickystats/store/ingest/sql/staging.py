@@ -238,7 +238,9 @@ class Stager:
                 continue  # `check_columns` refuses it.
             name = names_by_header.get(header)
             if name is None or (name in added_names and not merges_repeats):
-                name = PART_COLUMN * (index + 2)
+                # An earlier file of `view` can have its placeholder at another index.
+                placeholders = {it for it in view.cleaners if not it.strip(PART_COLUMN)}
+                name = min(placeholders - added_names, default=PART_COLUMN * (index + 2))
                 view.column_errors[name] = (
                     f"{source.name}: the query uses column {index + 1}, whose header {header!r} "
                     "appears more than once, ignoring case and punctuation; give each column a "
