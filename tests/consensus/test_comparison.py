@@ -204,21 +204,28 @@ def test_copy_of_a_wrong_record_does_not_outvote_the_correct_one(is_restarted):
     assert cluster.nodes[leader].replica.comparison.is_suspended
 
 
+def drop_first_digest(monkeypatch, comparison, peer, matches_range):
+    """Return a list that receives the first digest of `peer` whose key range matches."""
+    lost_digests, receive_message = [], comparison.receive
+
+    def filter_message(sender, message):
+        is_match = isinstance(message, Digest) and matches_range(message.request.key_range)
+        if sender == peer and is_match and not lost_digests:
+            lost_digests.append(message)
+        else:
+            receive_message(sender, message)
+
+    monkeypatch.setattr(comparison, "receive", filter_message)
+    return lost_digests
+
+
 def test_replica_of_an_idle_group_learns_of_its_divergence_after_a_lost_digest(monkeypatch):
     cluster = start_group()
     commit_commands(cluster)
     cluster.run_for(10_000)
     name, peer = (it for it in cluster.nodes if it != cluster.get_leader())
-    comparison, lost_digests = cluster.nodes[name].replica.comparison, []
-    receive_message = comparison.receive
-
-    def drop_first_digest(sender, message):
-        if sender == peer and isinstance(message, Digest) and not lost_digests:
-            lost_digests.append(message)
-        else:
-            receive_message(sender, message)
-
-    monkeypatch.setattr(comparison, "receive", drop_first_digest)
+    comparison = cluster.nodes[name].replica.comparison
+    lost_digests = drop_first_digest(monkeypatch, comparison, peer, lambda key_range: True)
     plant_state_difference(cluster, name)
     cluster.commit(b"last")
     cluster.run_for(10_000)
@@ -233,17 +240,10 @@ def test_replica_learns_of_its_divergence_after_a_lost_digest_of_the_last_range(
     commit_commands(cluster)
     cluster.run_for(10_000)
     name, peer = (it for it in cluster.nodes if it != cluster.get_leader())
-    comparison, lost_digests = cluster.nodes[name].replica.comparison, []
-    receive_message = comparison.receive
-
-    def drop_digest_of_last_range(sender, message):
-        key_range = isinstance(message, Digest) and message.request.key_range
-        if sender == peer and key_range and key_range[1] is None and not lost_digests:
-            lost_digests.append(message)
-        else:
-            receive_message(sender, message)
-
-    monkeypatch.setattr(comparison, "receive", drop_digest_of_last_range)
+    comparison = cluster.nodes[name].replica.comparison
+    lost_digests = drop_first_digest(
+        monkeypatch, comparison, peer, lambda key_range: key_range and key_range[1] is None
+    )
     change_record(cluster, name, 70)
     leader_comparison = cluster.nodes[cluster.get_leader()].replica.comparison
     leader_comparison._pass_end_ms = float("-inf")  # Starts the next pass.
