@@ -54,6 +54,22 @@ def test_damaged_record_is_repaired_with_no_server_error(create_network, tmp_pat
     assert network.get_release(response.json()["id"], node=name).body == response.body
 
 
+def elect_preferred_replica(network, site):
+    """Make the preferred replica lead, so that no failback can be mistaken for a hand-over.
+
+    Waiting is insufficient: after any stall of that replica, an idle site keeps its successor.
+    """
+    preferred_name = max(network.get_names(site), key=compute_rank)
+
+    def restart_other_leader():
+        if (leader := network.get_leader(site)) != preferred_name:
+            network.stop_node(leader)
+            network.start_all()
+        return leader == preferred_name
+
+    wait_until(restart_other_leader, description=f"{preferred_name} leads")
+
+
 @pytest.fixture
 def relayed_network(create_network, tmp_path):
     """Yield a network of one site, and the relays between its replicas and the coordinator's."""
@@ -67,8 +83,7 @@ def relayed_network(create_network, tmp_path):
             for coordinator, relay in route_through_relays(network, name, is_open, cleanup).items()
         }
         network.start_all()
-        preferred_name = max(network.get_names("site-01"), key=compute_rank)
-        wait_until(lambda: network.get_leader("site-01") == preferred_name)
+        elect_preferred_replica(network, "site-01")
         yield network, relays
 
 
@@ -102,13 +117,14 @@ def test_leader_hands_over_when_its_connections_are_open_but_silent(relayed_netw
 def test_no_leader_hands_over_when_every_path_is_silent(relayed_network):
     network, relays = relayed_network
     ages.request_new_counts(network)
+    offsets = {name: len(network.read_log(name)) for name in network.nodes}
     for relay in relays.values():
         relay.is_path_up.clear()
     assert network.request_release([ages.create_new_count()], wait_s=4).status == 202
     for relay in relays.values():
         relay.is_path_up.set()
     assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
-    lines = [line for name in network.nodes for line in network.read_log(name)]
+    lines = [line for name in network.nodes for line in network.read_log(name)[offsets[name] :]]
     assert not [line for line in lines if '"reason": "slow"' in line]
 
 
