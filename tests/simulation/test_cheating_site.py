@@ -122,3 +122,17 @@ def test_claims_that_attempts_are_closed_cause_a_bounded_number_of_readmissions(
     assert len(numbers) == 1 + driver.MAX_READMISSIONS
     assert (request.refusal.code, request.refusal.sites) == ("site_policy", (CHEATER,))
     assert coordinator.sites["site-a"].get_account() == ("0", "0")
+
+
+def test_repeat_of_a_refused_request_does_not_inherit_its_readmission_count(coordinator):
+    closed, drifted = Refusal(messages.ABORTED, "closed"), Refusal("data_drift", "drifted")
+    for _ in range(2):
+        request = start_attempt(coordinator)
+        for refusal in [closed] * driver.MAX_READMISSIONS + [drifted]:
+            assert isinstance(request, Request), request
+            coordinator.exchange_messages(500, CHEATER)
+            send_answer(coordinator, request, Votes({request.attempt: refusal}))
+            send_answer(coordinator, request, Aborted((request.attempt,)))
+            coordinator.receive(CHEATER, Status(1, True, 0, None))
+            request = get_outcome(coordinator, request)
+        assert request.refusal.code == drifted.code

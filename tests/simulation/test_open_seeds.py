@@ -13,8 +13,3 @@ def test_recovered_shared_draw_keeps_its_payer():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred charge withholds quota")
 def test_commit_that_a_drop_ends_after_a_rollback_causes_no_refusal():
     assert run_seeds([1407337])[1] == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cause is unknown")
-def test_request_is_not_refused_for_closed_attempt_numbers():
-    assert run_seeds([1464976])[1] == []

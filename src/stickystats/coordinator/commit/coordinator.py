@@ -201,6 +201,8 @@ class Coordinator:
             self.driver.on_votes_recorded(entry.call_id)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
             self.driver.publisher.on_part_applied(entry)
+        if self.driver is not None:
+            self.driver.on_requests_closed(self._closed_ids)
         self._submissions.on_applied(entry, self.machine.state)
         self._notify_watchers()
 

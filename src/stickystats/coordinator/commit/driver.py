@@ -118,6 +118,12 @@ class Driver:
         if call_round is not None and not any(other.is_open for other in call_round.attempts):
             del self.caller.rounds[attempt.call_id]
 
+    def on_requests_closed(self, release_ids: Iterable[bytes]) -> None:
+        """Call after an entry is applied. A request that it has admitted again keeps its count."""
+        for release_id in release_ids:
+            if release_id not in self._state.requests:
+                self._readmission_counts.pop(release_id, None)
+
     def on_link_up(self, link: Link) -> None:
         self._may_activate = True
         self.caller.on_link_up(link)
@@ -444,8 +450,6 @@ class Driver:
         entry_type: Callable[..., Refuse] = Refuse
         refusal = combine_refusals(attempt.refusals)
         if all(map(is_attempt_number_refused, attempt.refusals.values())):
-            counts, requests = self._readmission_counts, self._state.requests
-            self._readmission_counts = {key: counts[key] for key in counts if key in requests}
             if (count := self._readmission_counts.pop(request.release_id, 0)) < MAX_READMISSIONS:
                 self._readmission_counts[request.release_id] = count + 1
                 is_inherited = request.attempt <= self._last_inherited_attempt
