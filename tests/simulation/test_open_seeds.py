@@ -5,11 +5,6 @@ import pytest
 from tests.simulation.runner import run_seeds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order of publications is lost")
-def test_recovered_shared_draw_keeps_its_payer():
-    assert run_seeds([1356231])[1] == []
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred charge withholds quota")
 def test_commit_that_a_drop_ends_after_a_rollback_causes_no_refusal():
     assert run_seeds([1407337])[1] == []

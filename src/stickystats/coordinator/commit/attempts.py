@@ -95,6 +95,7 @@ class Attempt:
     are_predecessors_void: bool = False  # As in some site's `Votes`.
     is_committed_at_any_site: bool = False  # As in some site's `Votes`.
     delaying_sites: tuple[str, ...] = ()  # Those that postponed the last finished prepare.
+    shared_draw_retry_count: int = 0  # Prepares that were repeated; see `shared_draws`.
     # The answers to the latest round.
     postponing_sites: tuple[str, ...] = ()
     vote_signatures: bytes = b""

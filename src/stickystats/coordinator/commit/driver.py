@@ -28,6 +28,7 @@ from stickystats.coordinator.commit.pooled_drain import PooledDrain
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
+from stickystats.coordinator.commit.shared_draws import SharedDraws
 from stickystats.coordinator.state.commands import Publish, Readmit, Refuse
 from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -45,6 +46,8 @@ RETRY_DELAY_MS = 250.0
 POSTPONEMENT_TIMEOUT_MS = 5000.0
 # Per request and term. A cheating site can claim that every attempt number is closed.
 MAX_READMISSIONS = 4
+# Per attempt and term. The other payer's attempt can be stalled, or be queued behind this one.
+MAX_SHARED_DRAW_RETRIES = 20
 MAX_DETAIL_LENGTH = 1000
 MIN_SLICED_SHARE_FRACTION = 1 / 8
 
@@ -70,6 +73,7 @@ class Driver:
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
         self._pooled_drain = PooledDrain(machine, self._get_links, self.get_unanswered_sites)
+        self._shared_draws = SharedDraws(machine)
         self._calls = CallBuilder(machine, self._backlog)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
@@ -101,6 +105,7 @@ class Driver:
         self._backlog.add(request)
         if request.vote_signatures:
             self._pooled_drain.add_request(request)
+            self._shared_draws.add_request(request)
         self._schedulers[request.dataset].add(request, self.now_ms)
         self._may_activate = True
 
@@ -108,6 +113,7 @@ class Driver:
         """The log has closed or superseded the request's attempt."""
         self._backlog.remove(request)
         self._pooled_drain.remove_request(request)
+        self._shared_draws.remove_request(request)
         self._schedulers[request.dataset].remove(request)
         self._may_activate = True
         if (attempt := self._active.pop(request.attempt, None)) is None:
@@ -417,7 +423,14 @@ class Driver:
             return event
         if not attempt.is_committed_at_any_site:
             self._pooled_drain.remove_unverified_request(request)
-        return "postponed" if self.is_held_for_drop(request) else event
+        if self.is_held_for_drop(request):
+            return "postponed"
+        may_retry = attempt.shared_draw_retry_count < MAX_SHARED_DRAW_RETRIES
+        if may_retry and self._shared_draws.has_other_payer(request):
+            attempt.shared_draw_retry_count += 1
+            return "postponed"
+        self._shared_draws.add_request(request)
+        return event
 
     def _record_votes(self, call_id: bytes, site: str, votes: messages.Votes) -> None:
         for attempt in self._find_attempts(call_id, votes.refusals):

@@ -75,6 +75,14 @@ class Ledger:
             if self._list_uncharged_costs(select_statistic(request, index), network)
         ]
 
+    def is_uncharged(self, request: Request, drawn_id: bytes) -> bool:
+        """Return whether a site that draws `drawn_id` for `request` has yet to charge it."""
+        network = self._archive.get_network(request.network_snapshot_id)
+        uncharged = self._charges.get_uncharged_sites(request.dataset, [drawn_id], network)
+        if not uncharged or not request.restrictions:
+            return bool(uncharged)
+        return drawn_id in list_draws(request, uncharged[drawn_id])
+
     def has_shared_draw(self, request: Request) -> bool:
         """Return whether a site has charged one of the draws, or holds it for another request."""
         unreserved = self.get_demand(request).unreserved
