@@ -158,6 +158,8 @@ def test_concept_set_selects_its_persons(
     for column, expected in [
         ("conditions", expected_persons),
         ("conditions_365d", expected_recent_persons),
+        ("conditions_recorded", expected_persons),
+        ("conditions_365d_recorded", expected_recent_persons),
     ]:
         assert select_persons(build_concept_filter(column, concept_set, vocabulary)) == expected
 

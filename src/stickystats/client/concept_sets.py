@@ -167,20 +167,24 @@ def build_concept_filter(
     """Return a `where` that is true if `column`, such as `conditions`, has a concept of the set.
 
     One ancestor stands for a subtree that lies wholly in the set. The other concepts are listed
-    against the column of recorded concepts. Raises ValueError, also if the set is empty.
+    against the column of recorded concepts; all are, if that is `column`. Raises ValueError, also
+    if the set is empty.
     """
     concept_ids = expand_concept_set(concept_set, vocabulary)
     if not concept_ids:
         raise ValueError("concept_set is empty after its exclusions, so it matches nobody")
-    outside_ids = vocabulary.find_descendants(concept_ids) - concept_ids
-    single_ids = concept_ids & vocabulary.find_ancestors(outside_ids)
+    recorded_column = column.removesuffix(RECORDED_SUFFIX) + RECORDED_SUFFIX
+    single_ids = concept_ids
+    if column != recorded_column:
+        outside_ids = vocabulary.find_descendants(concept_ids) - concept_ids
+        single_ids = concept_ids & vocabulary.find_ancestors(outside_ids)
     subtree_ids = concept_ids - single_ids
     root_ids = subtree_ids - vocabulary.find_descendants(subtree_ids)
     root_ids = subtree_ids - vocabulary.find_descendants(root_ids)  # Keeps any cycle of concepts.
     check_limit("the filter's number of codes", len(root_ids) + len(single_ids), MAX_CODE_PATTERNS)
     terms = [
         f"has_code({name}, {', '.join(repr(str(concept_id)) for concept_id in sorted(ids))})"
-        for name, ids in ((column, root_ids), (column + RECORDED_SUFFIX, single_ids))
+        for name, ids in ((column, root_ids), (recorded_column, single_ids))
         if ids
     ]
     return f"({' OR '.join(terms)})"
