@@ -13,7 +13,7 @@
 if the next century would put the end on or after the start. A drug exposure that ended on `1900-01-01` ignored its
 `days_supply`. That end date now counts as missing.
 
-**Limit.** `01-JAN-95` to `31-DEC-99` is a valid interval, and ends in 1999. An export loads if all its open intervals start before 2000.
+**Later fix.** `01-JAN-95` to `31-DEC-99` [is refused too](bug-omop-open-end-in-1999.md).
 
 **Test.** `tests/client/test_omop_observation.py`.
 

@@ -16,9 +16,7 @@ join, a `CASE`, or another operand of a set operator. Only an earlier comparison
 **Cost.** Up to two more scans of each grouped text column. The check is per column, so it also refuses if no two rows
 differ only in the marker. A column whose only missing value is `NA` still needs no option.
 
-**Open.** An earlier comparison exempts the marker even if it does not remove it, since that is how a query declares a value.
-A self-join with `IS NOT DISTINCT FROM` on one column is not checked, because every correlated subquery has one in its plan.
-A NULL that only a function such as `lag` adds is not traced. The test file has an expected failure for each.
+**Later fixes.** [Three exemptions](bug-sql-marker-exemptions.md) of this check gave wrong counts.
 
 **Independent check.** A tester (a model) found that the check counted NULLs that a later outer join adds, which refused R's exports.
 It now records them per grouping. A marker that a filter has removed still causes a refusal; no fix was tried.

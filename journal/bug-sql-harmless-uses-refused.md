@@ -13,9 +13,7 @@
 
 **Test.** `tests/store/test_sql_null_markers.py` and `test_sql_open_issues.py`.
 
-**Open.** Those files have expected failures for `BOS-01` beside `NYC-01`, sodium's `NA`, and a
-marker in two columns of one side of a join. No fix was tried.
+**Open.** Those files have expected failures for `BOS-01` beside `NYC-01`, and sodium's `NA`. No fix was tried.
 
-**Cost.** A second tester (a model) found that the first and the last exemption keep two misreads of 0.5.0: the months `sty-01`
-and `lut-02` are ordered as text, and `replace(v, '8888', 'imaging')` misses the procedure `88.88`.
-`test_sql_open_issues.py` has an expected failure for each. No fix was tried.
+**Cost.** A second tester (a model) found that the first and the last exemption kept two misreads of 0.5.0.
+[The first is removed, and the last is narrower](bug-sql-months-and-8888.md).

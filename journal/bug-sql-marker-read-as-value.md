@@ -16,6 +16,5 @@ ordering is, unless it is a conversion, or a test that is false for the marker w
 **Cost.** One more pass over each plan, and up to two scans of each such column. Some correct queries, such as
 `bool_or(code = 'I10')` beside a marker, now need `--null`.
 
-**Limit.** A comparison with the marker anywhere in the query still exempts its column. Not checked: a marker that a function
-maps to the empty text, one within text that the query only returns, a join of two different columns of words, and a
-self-join that DuckDB plans with `IS NOT DISTINCT FROM`, as it can for a correlated subquery.
+**Limit.** Not checked: a marker that a function maps to the empty text, and one within text that the query only returns.
+[Further exemptions](bug-sql-marker-exemptions.md) were removed later.

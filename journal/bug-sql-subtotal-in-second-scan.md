@@ -15,8 +15,7 @@ compares the column with it, selects values of the column, or groups by it. Othe
 **Cost.** One more pass over each plan. An aggregate that excludes the subtotals by another column can be refused.
 
 **Limit.** A label that some part of the query names is refused only if it is a known phrase and its rows resemble subtotals.
-Any `=`, `IN` or `LIKE` on the column covers its path, even in a `CASE` whose `ELSE` counts the row. Aggregates of
-aggregates are not checked. Nor are `min` and `max` of text: checking them refused a lipid panel with a real `Total`.
+Aggregates of aggregates are not checked. [`ELSE`, and `min` and `max` of text](bug-sql-subtotal-in-else.md) were fixed later.
 
 **Independent checks.** Testers (models) found exponential time on chained statements, and refusals of `PARTITION BY` the label and
 of `any_value` of a joined table. All three are fixed.

@@ -12,5 +12,4 @@ whose values all have digits.
 
 **Test.** `tests/store/test_sql_zero_dates.py`.
 
-**Limit.** A valid date that an export uses as a marker, such as `1900-01-01`, is a value. Nothing distinguishes it from a real date.
-`00000000` is a marker only among dates.
+**Limit.** A valid date can be [a marker too](bug-sql-sentinel-date.md). `00000000` is a marker only among dates.

@@ -50,9 +50,17 @@ CREATE MACRO parse_required_date(x, column_name) AS coalesce(
     error(column_name || ' is empty in some row, but the common data model requires it; '
           || 'fill it in, or remove the row'));
 
+-- 31-DEC-99 is the last day of 1999, or an open end in 2099 or 9999.
+CREATE MACRO check_open_end(end_date, x) AS CASE
+    WHEN end_date <> DATE '1999-12-31' THEN end_date
+    WHEN parse_date(x, '2000-01-01', '2099-12-31') = DATE '1999-12-31' THEN DATE '1999-12-31'
+    ELSE error('the end date ' || x || ' has a two-digit year, and can mean 1999 or an open end; '
+               || 'export dates with four-digit years') END;
+
 -- An end date before the start is null, unless its century can be wrong, as that of 31-DEC-99 can.
 CREATE MACRO parse_end_date(first_day, last_day, start_column) AS CASE
-    WHEN parse_event_date(last_day) >= parse_event_date(first_day) THEN parse_event_date(last_day)
+    WHEN parse_event_date(last_day) >= parse_event_date(first_day)
+    THEN check_open_end(parse_event_date(last_day), last_day)
     WHEN parse_date(last_day, '2000-01-01', '2099-12-31') >= parse_event_date(first_day)
         AND parse_event_date(first_day) <= index_date()
     THEN error('the end date ' || last_day || ' has a two-digit year, and precedes its '
@@ -77,7 +85,8 @@ SELECT parse_integer(person_id) AS person_id,
        parse_required_date(observation_period_start_date, 'observation_period_start_date')
            AS first_date,
        parse_required_date(observation_period_end_date, 'observation_period_end_date')
-           AS last_date
+           AS last_date,
+       observation_period_end_date
 FROM observation_period;
 
 -- No event would lie in such a period.
@@ -87,6 +96,8 @@ SELECT error('observation_period_end_date ' || last_date || ' precedes '
 FROM periods
 WHERE last_date < first_date
 LIMIT 1;
+
+SELECT max(check_open_end(last_date, observation_period_end_date)) FROM periods;
 
 -- The point in 1.000 can be a thousands separator, which only parse_integer refuses as ambiguous.
 CREATE MACRO parse_day_count(x) AS CASE

@@ -210,6 +210,19 @@ def test_period_that_ends_before_its_start_is_refused(tmp_path, dates):
         load_export(tmp_path, observation_period=[f"1,{dates}"], measurement=["1,4,2018-05-01"])
 
 
+@pytest.mark.parametrize(("table", "prefix"), [("observation_period", "1"), ("drug_era", "1,4")])
+def test_possible_open_end_after_a_start_before_2000_is_refused(tmp_path, table, prefix):
+    with pytest.raises(LoadError, match="can mean 1999 or an open end"):
+        load_export(tmp_path, **{table: [f"{prefix},01-JAN-95,31-DEC-99"]})
+
+
+def test_unambiguous_end_in_1999_loads(tmp_path):
+    eras = ["1,4,01-JAN-95,31-DEC-1999", "2,4,01-JAN-95,30-DEC-99"]
+    periods = [it.replace(",4,", ",") for it in eras]
+    select_persons = load_export(tmp_path, drug_era=eras, observation_period=periods)
+    assert select_persons("has_code(drugs, '4')") == [1, 2]
+
+
 def test_end_century_is_not_checked_for_a_start_after_the_index_date(tmp_path):
     rows = ["1,4,01-MAY-18,30-MAY-18", "2,4,01-MAY-24,01-MAY-32"]
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]

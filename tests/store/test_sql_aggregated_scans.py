@@ -72,3 +72,20 @@ def test_selecting_aggregate_of_another_table_needs_no_filter(load_query, aggreg
     for dependent in ("first(sex ORDER BY v::INT)", f"{aggregate} FILTER (v::INT > 8)"):
         with pytest.raises(LoadError, match="'Total' may mark a summary row"):
             load_query(sql.format(dependent), files)
+
+
+@pytest.mark.parametrize(
+    "aggregate",
+    [
+        "sum(CASE WHEN ward = 'North' THEN v::INT ELSE 0 END)",
+        "avg(CASE ward WHEN 'North' THEN v::INT WHEN 'ICU' THEN 1 END)",
+        "avg(parse_number(if(ward LIKE 'N%', v, NULL)))",
+        "sum(v::INT * (ward = 'North')::INT)",
+        "count_if(ward = 'North' OR ward = 'South' AND v::INT > 5)",
+        "2 * bool_or(coalesce(ward = 'North', false))::INT",
+        "2 * (max(ward) FILTER (ward <> 'Total') = 'South')::INT",
+    ],
+)
+def test_aggregate_that_selects_other_values_needs_no_filter(load_query, aggregate):
+    sql = f"SELECT id, {aggregate} AS x, count(*) FILTER (ward <> 'Total') AS y FROM t GROUP BY id"
+    assert load_query(sql, FILES) == [20]

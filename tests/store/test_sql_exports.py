@@ -359,3 +359,13 @@ def test_code_that_lost_its_leading_zero_does_not_match_another_code(load_query,
     table = format_table("id,v", ["4111", "389", "V5861"])
     with suppress(LoadError):  # A refusal is also correct.
         assert load_query(RANGE_QUERY.format(condition), t=table) == [0, 0, 0]
+
+
+@pytest.mark.parametrize("condition", ["{} = '4111'", "{} LIKE '411%'", "left({}, 3) = '411'"])
+def test_code_of_two_digits_reveals_lost_leading_zeros(load_query, condition):
+    sql = RANGE_QUERY.format(condition)
+    table = format_table("id,v", ["4111", "42", "V5861"])
+    with pytest.raises(LoadError, match="may have lost leading zeros"):
+        load_query(sql.format("v"), t=table)
+    assert load_query(sql.format("as_text(v)"), t=table) == [1, 0, 0]
+    assert load_query(sql.format("v"), t=table.replace("42", "042")) == [1, 0, 0]

@@ -49,6 +49,17 @@ CASES = {
         SUBTOTAL_FILES,
         [1],
     ),
+    "subtotal_in_denominator": Case(
+        AGGREGATE_QUERY.format("round(100 * avg((ward = 'North')::INT))"), SUBTOTAL_FILES, [50]
+    ),
+    "subtotal_in_disjunction": Case(
+        AGGREGATE_QUERY.format("count(*) FILTER (ward = 'North' OR v::INT > 8)"),
+        SUBTOTAL_FILES,
+        [1],
+    ),
+    "subtotal_in_max_of_text": Case(
+        AGGREGATE_QUERY.format("(max(ward) = 'South')::INT"), SUBTOTAL_FILES, [1]
+    ),
     "subtotal_in_min": Case(AGGREGATE_QUERY.format("min(10 - v::INT)"), SUBTOTAL_FILES, [3]),
     "subtotal_in_first": Case(
         AGGREGATE_QUERY.format("first(v::INT ORDER BY v::INT DESC)"), SUBTOTAL_FILES, [7]
@@ -66,22 +77,7 @@ CASES = {
 }
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row is counted")
-OPEN_CASES = {
-    "marker_compared_in_another_expression",
-    "marker_in_join_of_word_columns",
-    "sentinel_date",
-    "subtotal_in_case_else",
-}
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        pytest.param(case, id=name, marks=OPEN_BUG if name in OPEN_CASES else ())
-        for name, case in CASES.items()
-    ],
-)
+@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
 def test_query_is_refused_or_correct(load_query, case):
     with suppress(LoadError):
         assert load_query(case.sql, case.files, INTEGER) == case.expected

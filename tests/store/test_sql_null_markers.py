@@ -89,7 +89,6 @@ def test_recommended_option_for_a_backslash_works_in_a_shell(load_query, express
     assert load_query(sql, files, null_tokens=(token,))[0] == 10
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="a use does not separate its operands")
 def test_marker_in_two_columns_of_one_side_of_a_join_needs_no_option(load_query):
     sql = "SELECT id, count(code) AS x FROM t LEFT JOIN d ON code IN (dx1, dx2) GROUP BY id"
     files = {"t.csv": "id,dx1,dx2\n1,I10,NULL\n2,NULL,NULL\n", "d.csv": "code,v\nI10,1\n"}
@@ -210,20 +209,17 @@ def test_null_added_after_a_grouping_needs_no_option(load_query, subquery):
     assert load_query(ROW_COUNT_QUERY.format(subquery), files) == [20]
 
 
-UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not traced")
-
-
 @pytest.mark.parametrize(
     ("subquery", "expected_count"),
     [
         ("FROM t WHERE v IS NOT DISTINCT FROM note", 2),
         ("SELECT t.id FROM t JOIN t AS u ON t.v IS NOT DISTINCT FROM u.note", 4),
-        pytest.param(
-            "SELECT t.id FROM t JOIN t AS u ON t.w IS NOT DISTINCT FROM u.w", 4, marks=UNTRACED
-        ),
+        ("SELECT t.id FROM t JOIN t AS u ON t.w IS NOT DISTINCT FROM u.w", 4),
         ("SELECT DISTINCT id, left(w, 1) FROM t", 1),
-        pytest.param("SELECT DISTINCT id, lag(v) OVER () FROM t", 1, marks=UNTRACED),
-        pytest.param("SELECT DISTINCT *, nullif(w, 'NA') FROM t", 1, marks=UNTRACED),
+        ("SELECT DISTINCT id, lag(v) OVER () FROM t", 1),
+        ("SELECT DISTINCT id, [v][range] FROM t, range(1, 3)", 1),
+        ("SELECT DISTINCT id, v FROM t GROUP BY id, ROLLUP (v)", 1),
+        ("SELECT DISTINCT *, nullif(w, 'NA') FROM t", 1),
     ],
 )
 def test_marker_is_not_distinct_from_null(load_query, subquery, expected_count):

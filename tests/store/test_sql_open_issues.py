@@ -275,9 +275,15 @@ def test_ordinary_condition_loads(tmp_path, condition, values):
     [
         ("count(*) AS x, max(v::INT) FILTER (name = 'Total')", "HDL,50|LDL,120|Total,200", 3),
         (
-            "max(v::INT) FILTER (name = 'Total') AS x, count(*) FILTER (name = 'HDL'), min(name)",
+            "max(v::INT) FILTER (name = 'Total') AS x, count(*) FILTER (name = 'HDL')",
             "HDL,3|LDL,7|Total,10",
             10,
+        ),
+        pytest.param(
+            "max(v::INT) FILTER (name = 'Total') AS x, min(name)",
+            "HDL,3|LDL,7|Total,10",
+            10,
+            marks=pytest.mark.xfail(strict=True, raises=LoadError, reason="it equals a subtotal"),
         ),
         ("count(*) AS x", "Protein,1|Sodium,140|Potassium,4|Protein Total,70", 4),
         ("count(*) AS x", "Mood,often|Sleep,never|Total score,5", 3),
@@ -380,6 +386,12 @@ def test_selected_phrase_can_be_counted_with_the_other_rows(tmp_path):
 MAXIMUM_QUERY = FLAG_QUERY.format("v = (SELECT max(v) FROM t)")
 
 
+def test_site_codes_can_be_ordered_with_as_text(tmp_path):
+    sql = FLAG_QUERY.format("v = (SELECT max(as_text(v)) FROM t)")
+    assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,NYC-02\n2,BOS-01\n"}, ()) == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="they have the format of `LUT-02`")
 def test_site_codes_can_be_ordered(tmp_path):
     files = {"t.csv": "id,v\n1,NYC-02\n2,BOS-01\n3,BOS-03\n4,BOS-01\n"}
     assert load_query(tmp_path, MAXIMUM_QUERY, files, ()) == [1, 0, 0, 0]
@@ -405,14 +417,19 @@ def test_replaced_missing_value_code_is_no_spelling_of_a_number(tmp_path):
     assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,88.88\n2,8888\n"}, ()) == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have the format of `BOS-01`")
 def test_months_that_are_numbered_from_one_are_not_ordered_as_text(tmp_path):
     files = {"t.csv": "id,v\n1,sty-01\n2,lut-02\n"}
     with suppress(LoadError):  # A refusal is also correct.
         assert load_query(tmp_path, MAXIMUM_QUERY, files, ()) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8888 is taken for a missing value")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file equals one of weights")
+def test_deleted_procedure_code_8888_matches_both_spellings(tmp_path):
+    sql = FLAG_QUERY.format("replace(v, '8888', '') <> ''")
+    with suppress(LoadError):  # A refusal is also correct.
+        assert load_query(tmp_path, sql, {"t.csv": "id,v\n1,88.88\n2,8888\n"}, ()) == [0, 0]
+
+
 def test_replaced_procedure_code_8888_matches_both_spellings(tmp_path):
     sql = FLAG_QUERY.format("replace(v, '8888', 'imaging') = 'imaging'")
     files = {"t.csv": "id,v\n1,88.88\n2,8888\n"}

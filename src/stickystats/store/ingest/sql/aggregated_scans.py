@@ -7,14 +7,24 @@ from stickystats.store.ingest.sql.origins import (
     InputColumn,
     Node,
     Origins,
+    get_filter,
     get_function_name,
     get_input_columns,
-    get_type,
+    is_null_constant,
+    iterate_operands,
+    list_predicates,
 )
-from stickystats.store.ingest.sql.text_uses import Columns, DependencyTracer, TextUse
+from stickystats.store.ingest.sql.text_uses import (
+    PARSED_TYPES,
+    Columns,
+    DependencyTracer,
+    TextUse,
+)
 
 # A subtotal only duplicates the joined row of another table, which cannot change their results.
-_SELECTING_AGGREGATES = {"min", "any_value", "arbitrary", "first", "bool_or", "bool_and"}
+_SELECTING_AGGREGATES = {"min", "max", "any_value", "arbitrary", "first", "bool_or", "bool_and"}
+# An argument of 0 or false excludes a row from these, as NULL does.
+_ZERO_IGNORING_AGGREGATES = {"sum", "fsum", "max", "count_if", "countif", "bool_or"}
 
 
 @dataclass(frozen=True)
@@ -29,7 +39,7 @@ class Scan:
             for use in uses
             for column in use.origins
             if use.kind != "cast" and isinstance(column, InputColumn) and column.view == self.view
-            for text in ([None] if use.kind in ("constant", "group") else use.literals)
+            for text in ([None] if use.kind in ("selection", "group") else use.literals)
         )
         return Scan(self.view, self.constants.union(constants))
 
@@ -59,6 +69,8 @@ class ScanTracer(DependencyTracer):
             table: {Scan(view)} for table, view in self._views_by_table.items()
         }
         self._groups: list[Node] = []
+        # By the `id` of a test such as `=` or LIKE. Retaining the node prevents its `id`'s reuse.
+        self._matched_columns: dict[int, tuple[Node, Origins]] = {}
 
     def _trace_operator(self, node: Node) -> Columns:
         kind, children = node["type"].removeprefix("LOGICAL_"), node.get("children", ())
@@ -70,8 +82,10 @@ class ScanTracer(DependencyTracer):
         sibling_scans, parent_groups = self._scans, self._groups
         self._scans, self._groups = set(), node.get("groups", [])
         self._first_use_index = len(self._uses)
+        predicates = list_predicates(node)
         outputs = super()._trace_operator(node)
         uses = self._uses[self._first_use_index :]
+        uses += [TextUse("selection", self._find_selected_columns(it)) for it in predicates]
         scans = {it.add_uses(uses) for it in _merge_scans(self._scans)}
         if kind in ("GET", "CTE_REF"):
             table = node.get("cte_index", (node.get("function_data") or {}).get("table"))
@@ -101,6 +115,14 @@ class ScanTracer(DependencyTracer):
                     for it in node.get("partitions", self._groups)
                     if "index" in it
                 ]
+                ignores_zero = get_function_name(node) in _ZERO_IGNORING_AGGREGATES
+                selected_columns = self._find_selected_columns(get_filter(node)).union(
+                    *(
+                        self._find_selected_columns(it, ignores_zero)
+                        for it in iterate_operands(node)
+                    )
+                )
+                uses.append(TextUse("selection", selected_columns))
                 views = {it.view for it in get_input_columns(outputs[-1])}
                 is_selecting = get_function_name(node) in _SELECTING_AGGREGATES
                 is_ordered = node["type"] != "BOUND_AGGREGATE" or node.get("order_bys")
@@ -111,9 +133,50 @@ class ScanTracer(DependencyTracer):
                 )
         return outputs
 
+    def _add_uses(self, node: Node, operands: list[Origins]) -> None:
+        use_count = len(self._uses)
+        super()._add_uses(node, operands)
+        for use in self._uses[use_count:]:
+            if use.kind == "constant":
+                self._matched_columns[id(node)] = node, use.origins
+
+    def _find_selected_columns(self, node: Node, ignores_zero: bool = True) -> Origins:
+        """Return the columns that must match a test such as `=` for `node` not to be NULL.
+
+        With `ignores_zero`, 0 and false count as NULL.
+        """
+        kind, function = node.get("type"), get_function_name(node)
+        if get_function_name(node.get("else_expr") or {}) in PARSED_TYPES:  # A parse macro.
+            return self._find_selected_columns(node["else_expr"]["children"][0], ignores_zero)
+        if kind in ("CONJUNCTION_AND", "OPERATOR_CAST") or function == "*":
+            operands = iterate_operands(node)
+            return Origins().union(
+                *(self._find_selected_columns(it, ignores_zero) for it in operands)
+            )
+        branches: list[tuple[Node, Node]]
+        if kind in ("CONJUNCTION_OR", "OPERATOR_COALESCE"):
+            branches = [({}, it) for it in iterate_operands(node)]
+        elif kind == "CASE_EXPR":
+            branches = [(it["when_expr"], it["then_expr"]) for it in node["case_checks"]]
+            branches.append(({}, node["else_expr"]))
+        else:
+            _, columns = self._matched_columns.get(id(node), (node, Origins()))
+            return columns if ignores_zero else Origins()
+        selections = [
+            self._find_selected_columns(condition)
+            | self._find_selected_columns(result, ignores_zero)
+            for condition, result in branches
+            if not (is_null_constant(result) or (ignores_zero and _is_zero(result)))
+        ]
+        return Origins.intersection(*selections) if selections else Origins()
+
+
+def _is_zero(node: Node) -> bool:
+    if node["type"] == "OPERATOR_CAST":
+        return _is_zero(next(iterate_operands(node)))
+    # DuckDB can bind `false` as a cast of 'f'.
+    return node["type"] == "VALUE_CONSTANT" and node["value"].get("value") in (0, "f")
+
 
 def _is_row_sensitive(node: Node) -> bool:
-    """Return whether `node` is a window function or an aggregate, except an extreme of text."""
-    if not str(node.get("type")).startswith(("BOUND_AGGREGATE", "WINDOW_")):
-        return False
-    return get_function_name(node) not in ("min", "max") or get_type(node)["id"] != "VARCHAR"
+    return str(node.get("type")).startswith(("BOUND_AGGREGATE", "WINDOW_"))

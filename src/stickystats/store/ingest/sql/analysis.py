@@ -83,7 +83,8 @@ class QueryAnalysis:
                 self._record_dependency(use)
             self._scan_tracer.find_text_uses(deepcopy(plan))
             self._value_tracer.find_text_uses(deepcopy(plan))
-            self._marker_tracer.find_text_uses(deepcopy(plan))
+            for use in self._marker_tracer.find_text_uses(deepcopy(plan)):
+                self._marker_checker.record_use(use)
             uses += self._text_tracer.find_text_uses(plan)
         for view in self.scanned_views:
             if error := self._views[view].error:
@@ -94,7 +95,6 @@ class QueryAnalysis:
         self._check_precision(self._value_tracer.integer_origins)
         for use in () if self._options.rebinding_markers else uses:
             self._checker.check_use(use)
-            self._marker_checker.record_use(use)
             if use.kind == "null":
                 self._null_tested_texts |= use.origins
             elif use.kind == "constant":
@@ -177,10 +177,11 @@ class QueryAnalysis:
                 f"{cleaner.source.name}, column {cleaner.header!r}: the query tests it for "
                 f"NULL, but {describe_key_token(text)}"
             )
-        self._marker_checker.check_uses(self.get_constants)
-        self._marker_checker.check_groupings()
         if not self._options.rebinding_markers:
-            self._marker_checker.check_reads(self._marker_tracer.reads, self.get_constants)
+            self._marker_checker.check_presence_tests()
+            self._marker_checker.check_joins(self._marker_tracer.joins)
+            self._marker_checker.check_groupings()
+            self._marker_checker.check_reads(self._marker_tracer.reads)
 
     def infer_result_conventions(self, indexes: Mapping[Column, int]) -> dict[Column, Conventions]:
         """`indexes` has each column's index in the result of the last statement."""

@@ -2,12 +2,19 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
+from stickystats.store.ingest.sql.marker_exclusions import (
+    LIST_SEARCH,
+    ExclusionTracer,
+    exclude_markers,
+)
 from stickystats.store.ingest.sql.origins import (
+    Computed,
     Node,
     Origins,
+    can_add_null,
     format_argument,
     format_expression,
     get_constant,
@@ -15,9 +22,11 @@ from stickystats.store.ingest.sql.origins import (
     get_input_columns,
     get_type,
     is_computed,
+    is_null_constant,
     iterate_operands,
+    list_predicates,
 )
-from stickystats.store.ingest.sql.text_uses import PlanTracer
+from stickystats.store.ingest.sql.text_uses import SET_OPERATORS, Columns
 
 # Conversions fail or return NULL for a marker. `MarkerChecker` has its own rules for the others.
 _EXEMPT_NODE = re.compile(r"OPERATOR_(CAST|IS_NULL|IS_NOT_NULL)|(A|DE)SCENDING")
@@ -26,7 +35,7 @@ _BOOLEAN_FUNCTION = re.compile(
     r"!?~~[*~]?|i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains"
     r"|regexp_(matches|full_match)"
 )
-_LIST_SEARCH = re.compile(r"(list_|array_)?(contains|has)")
+_NULL_EXTENDED_SIDES = {"LEFT": [1], "SINGLE": [1], "RIGHT": [0], "FULL": [0, 1]}
 _OPERATORS = {
     "COMPARE_EQUAL": "=",
     "COMPARE_NOTEQUAL": "<>",
@@ -47,26 +56,54 @@ class MarkerRead:
     condition: str = "true"  # SQL that is false for each `value` that has the effect of NULL.
 
 
-class MarkerTracer(PlanTracer):
+class MarkerTracer(ExclusionTracer):
     """Records every expression that computes another type from text, unless it is exempt."""
 
     def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
         super().__init__(columns_by_view)
         self.reads: list[MarkerRead] = []
+        self.joins: list[tuple[Origins, Origins]] = []  # The two sides of each equality.
         # Both are keyed by a node's `id`, and retain the node so that its `id` is not reused.
         self._predicates: dict[int, tuple[Node, list[Node]]] = {}
         self._node_origins: dict[int, tuple[Node, Origins]] = {}
 
     def _trace_operator(self, node: Node) -> list[Origins] | None:
+        if node["type"] == "LOGICAL_EMPTY_RESULT":  # The plan of a scalar subquery can have one.
+            return [Origins()] * len(node["return_types"])
         conditions = node.get("conditions", ())
-        predicates = [it.get("left") for it in conditions if not it.get("right")]
-        predicates += node.get("expressions", ()) if node["type"] == "LOGICAL_FILTER" else ()
-        for predicate in (*predicates, node.get("condition")):
-            self._register_predicate(predicate, list(filter(None, predicates)))
+        predicates = list_predicates(node)
+        for predicate in predicates:
+            self._register_predicate(predicate, predicates)
         outputs = super()._trace_operator(node)
         for condition in (it for it in conditions if it.get("right")):
             operands = [self._node_origins[id(condition[it])][1] for it in ("left", "right")]
             self._add_column_comparison(condition["comparison"], operands, is_predicate=True)
+        return outputs
+
+    def _get_outputs(
+        self, kind: str, node: Node, children: list[Columns], expressions: list[Origins]
+    ) -> Columns:
+        """Outer joins, grouping sets and another operand of a set operator can add NULL."""
+        join_type = "FULL" if kind == "POSITIONAL_JOIN" else node.get("join_type", "")
+        for side, columns in enumerate(children):
+            if side in _NULL_EXTENDED_SIDES.get(join_type, ()):
+                children[side] = columns and list(map(_add_null, columns))
+                self._all_origins |= {Computed.NULL}
+            elif kind in SET_OPERATORS and columns:
+                children[side] = [
+                    it if get_input_columns(it) else it | {Computed.NULL} for it in columns
+                ]
+        if len(node.get("grouping_sets", ())) > 1:
+            expressions = list(map(_add_null, expressions))
+            self._all_origins |= {Computed.NULL}
+        return super()._get_outputs(kind, node, children, expressions)
+
+    def _trace_expressions(self, nodes: Sequence[Node], inputs: Columns) -> list[Origins]:
+        """INSERT and UPDATE can write NULL beside a marker. A row of VALUES is a list."""
+        outputs = super()._trace_expressions(nodes, inputs)
+        for index, node in enumerate(nodes):
+            if any(map(is_null_constant, node if isinstance(node, list) else [node])):
+                outputs[index] |= {Computed.NULL}
         return outputs
 
     def _trace_expression(self, node: Any, inputs: list[Origins] | None) -> Origins:
@@ -78,6 +115,8 @@ class MarkerTracer(PlanTracer):
             for child in node["children"][-2:-1]:
                 self._register_predicate(child)
         origins = super()._trace_expression(node, inputs)
+        if can_add_null(node):
+            origins = _add_null(origins)
         self._node_origins[id(node)] = node, origins
         return origins
 
@@ -105,6 +144,9 @@ class MarkerTracer(PlanTracer):
             or any("ignores_markers" in it for it in (node, children[0]))
         ):
             return
+        # A test that names a marker states its own result for that marker.
+        constants = [str(text) for it in operands if _is_constant(it) for text in it]
+        operands = [exclude_markers(it, constants) for it in operands]
         is_predicate = id(node) in self._predicates
         if kind.startswith("COMPARE_") and all(map(get_input_columns, operands)):
             self._add_column_comparison(kind, operands, is_predicate)
@@ -120,14 +162,29 @@ class MarkerTracer(PlanTracer):
         self.reads.append(MarkerRead(operands[0], " AND ".join(tests) or "true"))
         self.reads += map(MarkerRead, operands[1:])
 
+    def _add_comparison(
+        self,
+        kind: str,
+        operands: list[Origins],
+        start_index: int | None = None,
+        ignores_markers: bool = False,
+    ) -> None:
+        super()._add_comparison(kind, operands, start_index, ignores_markers)
+        others = Origins().union(*operands[1:])
+        left, right = (
+            {replace(column, excluded_markers=()) for column in get_input_columns(it)}
+            for it in (operands[0], others)
+        )
+        # The plan of a correlated subquery joins a column with itself.
+        if kind == "equality" and left and right and left != right:
+            self.joins.append((operands[0], others))
+
     def _add_column_comparison(
         self, kind: str, operands: list[Origins], is_predicate: bool
     ) -> None:
-        """`MarkerChecker` checks null-safe comparisons, and equality joins of different columns."""
+        """`MarkerChecker` checks null-safe comparisons and equality joins."""
         if kind in ("COMPARE_EQUAL", "COMPARE_IN") and is_predicate:
-            others = {it.remove_steps() for it in get_input_columns(Origins().union(*operands[1:]))}
-            shared = (it for it in get_input_columns(operands[0]) if it.remove_steps() in others)
-            self.reads.append(MarkerRead(Origins(shared)))
+            self.joins.append((operands[0], Origins().union(*operands[1:])))
         elif not kind.endswith("DISTINCT_FROM"):
             self.reads += map(MarkerRead, operands)
 
@@ -140,7 +197,7 @@ def _format_test(node: Node, subject: str) -> str | None:
         return None
     arguments = list(map(format_argument, constants))
     if get_type(operand)["id"] != "VARCHAR":
-        return f"value = {arguments[0]}" if _LIST_SEARCH.fullmatch(function) else None
+        return f"value = {arguments[0]}" if LIST_SEARCH.fullmatch(function) else None
     if node["type"] == "COMPARE_BETWEEN":
         return f"value BETWEEN {' AND '.join(arguments)}"
     if node["type"] in _OPERATORS:
@@ -155,7 +212,7 @@ def _format_reversed_test(node: Node) -> str | None:
     operand = next(iterate_operands(node))
     if node["type"] in ("COMPARE_EQUAL", "COMPARE_IN"):
         constants = [get_constant(operand)]
-    elif _LIST_SEARCH.fullmatch(get_function_name(node)):
+    elif LIST_SEARCH.fullmatch(get_function_name(node)):
         is_list = get_function_name(operand) == "list_value"
         constants = list(map(get_constant, iterate_operands(operand))) if is_list else []
     else:
@@ -163,6 +220,14 @@ def _format_reversed_test(node: Node) -> str | None:
     if not constants or not all(isinstance(it, str) for it in constants):
         return None
     return f"value IN ({', '.join(map(format_argument, constants))})"
+
+
+def _add_null(origins: Origins) -> Origins:
+    return origins | {Computed.NULL} if get_input_columns(origins) else origins
+
+
+def _is_constant(origins: Origins) -> bool:
+    return all(isinstance(it, str) for it in origins)
 
 
 def _is_false(node: Node) -> bool:

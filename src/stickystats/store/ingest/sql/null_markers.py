@@ -1,9 +1,7 @@
 """Refusing a query that takes a marker such as `NULL`, for which no `--null` exists, as a value."""
 
-import re
 import shlex
-from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from stickystats.query.codes import COMMON_NULL_TOKENS, is_null_token
 from stickystats.store.ingest.problems import quote_token
@@ -13,21 +11,31 @@ from stickystats.store.ingest.sql.marker_reads import MarkerRead
 from stickystats.store.ingest.sql.origins import (
     Computed,
     InputColumn,
+    Origins,
     apply_steps,
     format_argument,
     get_input_columns,
 )
 from stickystats.store.ingest.sql.staging import StagedView
-from stickystats.store.ingest.sql.text_formats import has_dates
+from stickystats.store.ingest.sql.text_formats import (
+    COMPACT_ZERO_DATE,
+    DATE_MARKER,
+    SENTINEL_DATE,
+    ZERO_DATE,
+    has_dates,
+)
 from stickystats.store.ingest.sql.text_uses import TextUse
 from stickystats.store.options import LoadError, LoadOptions
 
 # Exporters write these in columns of words too, in which `None`, `-` and sodium's `Na` are values.
 _EXPORTER_MARKERS = {"NULL", "null", "(null)", "\\N", "NA", "<NA>", "NaN", "nan", "NaT", "#N/A"}
-# MySQL's missing date, with an optional time of day.
-_ZERO_DATE = re.compile(r"(0000[-/.]00[-/.]00|00[-/.]00[-/.]0000)([ T][0:.]+Z?)?")
-_COMPACT_ZERO_DATE = "00000000"  # Among other numbers, it is a value.
-_TYPED_ORIGINS = {Computed.INTEGER, Computed.FRACTION, Computed.DATE, Computed.TIMESTAMP}
+_NULLABLE_ORIGINS = {
+    Computed.NULL,
+    Computed.INTEGER,
+    Computed.FRACTION,
+    Computed.DATE,
+    Computed.TIMESTAMP,
+}
 _MARKER_QUERY = r"""
     SELECT list(value) FILTER (list_contains($tokens, lower(value))),
            bool_or(NOT list_contains($tokens, lower(value)) AND NOT regexp_matches(value, '\d'))
@@ -43,78 +51,80 @@ class MarkerChecker:
         self._facts = facts
         self._exact_names = set(map(fold_name, options.exact_spelling_columns))
         self._markers: dict[InputColumn, tuple[set[str], bool]] = {}
-        self._uses: list[TextUse] = []
+        self._presence_tests: list[TextUse] = []
         self._orderings: list[MarkerRead] = []
-        self._constants: defaultdict[InputColumn, set[str]] = defaultdict(set)  # In lower case.
-        self._groupings: list[tuple[TextUse, dict[InputColumn, set[str]]]] = []
+        self._groupings: list[TextUse] = []
 
     def record_use(self, use: TextUse) -> None:
-        """Call this in plan order: a comparison handles a marker only for later groupings."""
-        columns = get_input_columns(use.origins)
-        for column in columns:
-            self._constants[column.remove_steps()].update(map(str.lower, use.literals))
+        """`use` must come from a `MarkerTracer`, which sets `excluded_markers`."""
         if use.kind == "null_safe" or (use.kind == "equality" and not use.is_comparison):
-            constants = {it: set(self._constants[it.remove_steps()]) for it in columns}
-            self._groupings.append((use, constants))
+            self._groupings.append(use)
         if use.kind == "order" and not use.is_comparison:
             self._orderings.append(MarkerRead(use.origins))
         is_comparison = use.kind == "equality" and use.is_comparison and not use.ignores_markers
-        if use.kind == "presence" or (is_comparison and (not use.literals or "" in use.literals)):
-            self._uses.append(use)
+        if use.kind == "presence" or (is_comparison and "" in use.literals):
+            self._presence_tests.append(use)
 
-    def check_uses(self, get_constants: Callable[[str], Mapping[str, set[str]]]) -> None:
-        """Raises LoadError. `get_constants` returns the texts compared with a view's columns."""
-        for use in self._uses:
-            is_join = use.kind == "equality" and not use.literals
-            columns = get_input_columns(use.origins)
-            markers = []
-            for column in () if is_join and len(columns) < 2 else columns:
-                constants = get_constants(column.view).get(column.name, set())
-                texts = self._list_markers(column, set(map(str.lower, constants)), is_join)
-                markers += [(text, column) for text in texts]
-            for text, column in markers:
-                if not is_join or [it for it, _ in markers].count(text) > 1:
-                    effect = "match with itself" if is_join else "count as present"
-                    raise LoadError(_describe_marker(column, text, effect))
+    def check_presence_tests(self) -> None:
+        """Raise LoadError if a marker reaches a test for NULL or for the empty text."""
+        origins = Origins().union(*(it.origins for it in self._presence_tests))
+        for column in get_input_columns(origins):
+            for text in self._list_markers(
+                column, self._find_sentinel_dates(column.remove_steps())
+            ):
+                raise LoadError(_describe_marker(column, text, "count as present"))
 
-    def check_reads(
-        self, reads: Sequence[MarkerRead], get_constants: Callable[[str], Mapping[str, set[str]]]
-    ) -> None:
+    def check_joins(self, joins: Sequence[tuple[Origins, Origins]]) -> None:
+        """Raise LoadError if a marker on one side of an equality matches the other side."""
+        for sides in dict.fromkeys(joins):
+            for origins, others in (sides, sides[::-1]):
+                for column in get_input_columns(origins):
+                    for text in self._list_markers(column):
+                        if effect := self._describe_match(column, text, others):
+                            raise LoadError(_describe_marker(column, text, effect))
+
+    def _describe_match(self, column: InputColumn, text: str, others: Origins) -> str | None:
+        other_columns = get_input_columns(others)
+        if any(text in self._list_markers(it) for it in other_columns):
+            return "match with itself"
+        constants = [it for it in others if isinstance(it, str)]
+        for result in apply_steps(column, text):  # `left('NULL', 1)` is a chapter of ICD-10.
+            if text.lower() not in result.lower() and self._facts.query_texts(
+                "FROM texts WHERE value = $text", other_columns, constants, text=result
+            ):
+                return f"match with {result!r}"
+        return None
+
+    def check_reads(self, reads: Sequence[MarkerRead]) -> None:
         """Raise LoadError if a marker is sorted, or satisfies the condition of one of `reads`."""
         for read in dict.fromkeys([*reads, *self._orderings]):
             for column in get_input_columns(read.origins):
-                constants = set(map(str.lower, get_constants(column.view).get(column.name, ())))
-                for text in self._list_markers(column, constants, is_join=False):
+                for text in self._list_markers(column):
                     query = f"FROM texts WHERE {read.condition}"
                     if self._facts.query_texts(query, [], apply_steps(column, text)):
                         raise LoadError(_describe_marker(column, text, "read as a value"))
 
     def check_groupings(self) -> None:
         """Raise LoadError if DISTINCT, a grouping or a set operator separates missing values."""
-        for use, constants_by_column in self._groupings:
-            extended_columns = get_input_columns(use.null_extended_origins)
-            inputs = {it.remove_steps() for it in constants_by_column}
-            for column, constants in constants_by_column.items():
-                for text in self._list_markers(column, constants, is_join=False):
-                    markers = {
-                        marker
-                        for it in inputs
-                        for marker in self._list_markers(it, set(), is_join=False)
-                    }
+        for use in self._groupings:
+            columns = get_input_columns(use.origins)
+            inputs = {it.remove_steps() for it in columns}
+            for column in columns:
+                for text in self._list_markers(column):
+                    markers = {marker for it in inputs for marker in self._list_markers(it)}
                     if (
                         markers - {text}
-                        or any(it.remove_steps() in inputs for it in extended_columns)
-                        or use.origins & _TYPED_ORIGINS
+                        or use.origins & _NULLABLE_ORIGINS
                         or any(map(self._facts.has_nulls, inputs))
                     ):
                         effect = "distinguish from NULL or from another marker of a missing value"
                         raise LoadError(_describe_marker(column, text, effect))
 
-    def _list_markers(self, column: InputColumn, constants: set[str], is_join: bool) -> list[str]:
-        """Return the markers that reach the use, unless the query or an option has a reading."""
-        texts, has_words = self._find_markers(column.remove_steps())
-        if fold_name(column.name) in self._exact_names or (has_words and is_join):
+    def _list_markers(self, column: InputColumn, sentinels: Sequence[str] = ()) -> list[str]:
+        """Return the markers and `sentinels` that reach the use, unless an option has a reading."""
+        if fold_name(column.name) in self._exact_names:
             return []
+        texts, has_words = self._find_markers(column.remove_steps())
         texts = texts & _EXPORTER_MARKERS if has_words else texts
         for cleaner in self._views[column.view].cleaners[column.name]:
             texts = texts - cleaner.key_tokens  # `QueryAnalysis` checks these.
@@ -125,9 +135,16 @@ class MarkerChecker:
                 }
         return [
             text
-            for text in sorted(texts)
-            if text.lower() not in constants and _is_marker_retained(column, text)
+            for text in sorted(texts.union(sentinels))
+            if text.lower() not in column.excluded_markers and _is_marker_retained(column, text)
         ]
+
+    def _find_sentinel_dates(self, column: InputColumn) -> list[str]:
+        if not has_dates(self._facts.get_examples(column)):
+            return []
+        query = "SELECT list(value) FROM texts WHERE regexp_full_match(value, $pattern)"
+        row = self._facts.query_texts(query, [column], pattern=SENTINEL_DATE)
+        return list(row[0] or ()) if row else []
 
     def _find_markers(self, column: InputColumn) -> tuple[set[str], bool]:
         """Return the possible markers in `column`, and whether it is a column of words."""
@@ -137,9 +154,9 @@ class MarkerChecker:
             if not all(map(has_digit, examples)):
                 row = self._facts.query_texts(_MARKER_QUERY, [column], tokens=[*COMMON_NULL_TOKENS])
             texts, has_words = row or ((), False)
-            markers = {*(texts or ()), *filter(_ZERO_DATE.fullmatch, examples)}
-            if _COMPACT_ZERO_DATE in examples and has_dates(examples - {_COMPACT_ZERO_DATE}):
-                markers.add(_COMPACT_ZERO_DATE)
+            markers = {*(texts or ()), *filter(ZERO_DATE.fullmatch, examples)}
+            if COMPACT_ZERO_DATE in examples and has_dates(examples - {COMPACT_ZERO_DATE}):
+                markers.add(COMPACT_ZERO_DATE)
             self._markers[column] = markers, has_words and not has_dates(examples)
         return self._markers[column]
 
@@ -154,7 +171,7 @@ def _is_marker_retained(column: InputColumn, text: str) -> bool:
 
 def _describe_marker(column: InputColumn, text: str, effect: str) -> str:
     # Staging refuses a token with a digit as ambiguous unless the option names its column.
-    token = f"{column.name}={text}" if text.startswith("00") else text
+    token = f"{column.name}={text}" if DATE_MARKER.fullmatch(text) else text
     return (
         f"column {column.name!r} of {column.view} has the text {text!r}, which the query would "
         f"{effect}; if it marks a missing value, pass --null {quote_token(token)}, and if it is a "

@@ -38,9 +38,10 @@ class InputColumn:
     steps: tuple[str, ...] = ()  # SQL expressions of `value` that the query applies, in order.
     field_names: tuple[str, ...] = ()  # The fields of structs that the query selects.
     excluded_texts: tuple[str, ...] = ()  # The query replaces these with NULL before `steps`.
+    excluded_markers: tuple[str, ...] = ()  # In lower case. Only `ExclusionTracer` sets them.
 
     def remove_steps(self) -> "InputColumn":
-        return replace(self, steps=())
+        return replace(self, steps=(), excluded_markers=())
 
 
 class Computed(enum.Enum):
@@ -51,6 +52,7 @@ class Computed(enum.Enum):
     SORTED = enum.auto()  # A sorted list or its text. The order matters only if it is then read.
     DECLARED_TEXT = enum.auto()  # The result of `as_text`.
     DERIVED = enum.auto()  # A value of any type, from more than casts and parsers of a column.
+    NULL = enum.auto()  # From `lag` or an outer join, for example. Only `MarkerTracer` adds it.
     EDITED_FRACTION = enum.auto()  # Beside FRACTION, after a function that can remove its `.0`.
     INTEGER = enum.auto()  # This and the following are typed values that were cast to text.
     FRACTION = enum.auto()
@@ -89,6 +91,40 @@ def get_function_name(node: Node) -> str:
 def iterate_operands(node: Node) -> Iterator[Any]:
     yield from node.get("children", ())
     yield from (node[field] for field in OPERAND_FIELDS if node.get(field))
+
+
+def list_predicates(operator: Node) -> list[Node]:
+    """Return the conjuncts of a filter or a join, except a join's comparisons of its two sides."""
+    predicates = [it.get("left") for it in operator.get("conditions", ()) if not it.get("right")]
+    predicates += operator.get("expressions", ()) if operator["type"] == "LOGICAL_FILTER" else ()
+    return list(filter(None, [*predicates, operator.get("condition")]))
+
+
+def get_filter(node: Node) -> Node:
+    """Return the FILTER condition of an aggregate or a window function, or an empty node."""
+    condition = node.get("filter") or node.get("filters")
+    return condition if isinstance(condition, dict) else {}
+
+
+def is_null_constant(node: Node) -> bool:
+    if node["type"] == "OPERATOR_CAST":
+        return is_null_constant(next(iterate_operands(node)))
+    return node["type"] == "VALUE_CONSTANT" and bool(node["value"].get("is_null"))
+
+
+def can_add_null(node: Node) -> bool:
+    """Return whether the expression `node` may return NULL although no input is NULL."""
+    kind, function = str(node.get("type")), get_function_name(node)
+    if kind == "CASE_EXPR":
+        branches = [it["then_expr"] for it in node["case_checks"]]
+        return any(map(is_null_constant, [*branches, node["else_expr"]]))
+    if kind == "BOUND_AGGREGATE":  # `arg_max(x, y)` is NULL if every `y` is.
+        return bool(get_filter(node)) or len(node.get("children", ())) > 1
+    if kind == "BOUND_FUNCTION" and function != "array_extract":
+        return not (
+            _REPLAYABLE_FUNCTION.fullmatch(function) or _SPLITTING_FUNCTION.fullmatch(function)
+        )
+    return kind.startswith(("BOUND_FUNCTION", "WINDOW_", "OPERATOR_TRY"))
 
 
 def get_constant(node: Node) -> str | int | None:

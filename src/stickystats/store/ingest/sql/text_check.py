@@ -64,6 +64,14 @@ _ICD_10_QUERY = r"""
     HAVING bool_and(regexp_full_match(value, '\pL\d\w(\.?\w{1,4})?'))
         AND (bool_or(contains(value, '.')) OR count(DISTINCT upper(value[1])) >= 3)
 """
+_SHORT_ICD_9_CODE = re.compile(r"(?<![\w.])[1-9]\d{2,3}(?!\d|\\?\.\d)")
+# Every ICD-9 diagnosis has at least 3 characters, so `42` beside `V5861` and `4111` was `042`.
+_UNPADDED_ICD_9_QUERY = r"""
+    FROM texts WHERE regexp_full_match(value, '[1-9]\d?') AND value NOT IN ('9', '99')
+        AND EXISTS (FROM texts WHERE regexp_full_match(value, 'V\d{2,4}|E[89]\d{2,3}'))
+        AND EXISTS (FROM texts WHERE regexp_full_match(value, '[1-9]\d{3}'))
+        AND NOT EXISTS (FROM texts WHERE regexp_full_match(value, '0\d{2,4}'))
+"""
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
@@ -83,6 +91,7 @@ class TextChecker:
         self._inference = inference
         self._key_name = spelling.fold_name(key_name)
         self._checked_uses: list[TextUse] = []
+        self._zero_checked_columns: set[InputColumn] = set()
 
     def check_use(self, use: TextUse) -> None:
         """Raise LoadError unless `use` gives the same result as on parsed values."""
@@ -126,6 +135,19 @@ class TextChecker:
                 f"column {column.name!r} of {column.view} is text, and the query {problem}; "
                 f"{advice}, or as_text({column.name}) to treat it as text"
             )
+        if use.kind in ("equality", "pattern") and any(map(_SHORT_ICD_9_CODE.search, use.literals)):
+            self._check_leading_zeros(columns)
+
+    def _check_leading_zeros(self, columns: list[InputColumn]) -> None:
+        """Without its leading zero, the ICD-9 code `04111` equals another code."""
+        for column in sorted({it.remove_steps() for it in columns} - self._zero_checked_columns):
+            self._zero_checked_columns.add(column)
+            if row := self._facts.query_texts(_UNPADDED_ICD_9_QUERY, [column]):
+                raise LoadError(
+                    f"column {column.name!r} of {column.view} has {row[0]!r} among ICD-9 codes, so "
+                    "its codes may have lost leading zeros, and '4111' may mean '04111'; export "
+                    f"the column as text, or use as_text({column.name}) to match it as it is"
+                )
 
     def _check_cleaned_numbers(self, use: TextUse) -> None:
         """Removing a unit must not remove a decimal comma or a sign, as `[^0-9.]` does."""

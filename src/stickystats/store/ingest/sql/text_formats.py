@@ -19,6 +19,15 @@ CALENDAR_TEXT = re.compile(
     r"|^\d\d?-(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)$"
     r"|^\d\d/\d\d$|^(19|20)\d\d[-/m]\d$|^q[1-4][-/ ]\d"
 )
+# MySQL's missing date, with an optional time of day.
+ZERO_DATE = re.compile(r"(0000[-/.]00[-/.]00|00[-/.]00[-/.]0000)([ T][0:.]+Z?)?")
+COMPACT_ZERO_DATE = "00000000"  # Among other numbers, it is a value.
+# SQL Server converts an empty text to this valid date. Also valid in RE2.
+SENTINEL_DATE = (
+    r"(?i:(1900[-/.]?01[-/.]?01|0?1[-/.]0?1[-/.]1900|0?1[- ]?jan[- ]?1900)"
+    r"([ t:][0:.]+z?| 12:[0:.]+ ?am)?)"
+)
+DATE_MARKER = re.compile(f"(?i){ZERO_DATE.pattern}|{COMPACT_ZERO_DATE}|{SENTINEL_DATE}")
 
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
 _NUMBER_WITH_UNIT = re.compile(r"(?:[A-Z]{3} )?[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")

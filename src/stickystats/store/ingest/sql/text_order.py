@@ -34,8 +34,7 @@ _AMOUNT_OR_MONTH = (
 # `E11.9` whose numbers give the same order. `Visit 10` and `Visit 9` do not, and with a year, or
 # with two numbers as in `W02-23`, a later part may be the more significant one. ICD-10-CM's `M1A`
 # has no number to compare with that of `M10`, but only a subcategory shows that it is a code.
-# If every text is one of 2 to 12 words before two digits, they may be months of any language,
-# unless the digits number the texts consecutively from 01, as in `BOS-01` and `NYC-02`.
+# If every text is one of 2 to 12 words before two digits, they may be months of any language.
 _UNORDERED_NAME_QUERY = r"""
     WITH names AS (
         SELECT value, regexp_replace(value, '\d+', '0', 'g') AS template,
@@ -55,8 +54,6 @@ _UNORDERED_NAME_QUERY = r"""
         OR regexp_matches(value, $calendar_text)
         OR regexp_matches(value, $amount_or_month)
         OR min(word) OVER () <> '' AND (SELECT count(DISTINCT word) FROM names) BETWEEN 2 AND 12
-            AND (SELECT list_sort(list(try_cast(right(value, 2) AS BIGINT)))
-                     <> range(1, count(*) + 1) FROM names)
         OR padded < lag(padded) OVER (ORDER BY value)
             AND NOT (bool_and(regexp_full_match(value, $icd_10_code)) OVER ()
                      AND bool_or(contains(value, '.')) OVER ())

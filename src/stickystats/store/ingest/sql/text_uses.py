@@ -23,6 +23,7 @@ from stickystats.store.ingest.sql.origins import (
     get_input_columns,
     get_type,
     is_computed,
+    is_null_constant,
     iterate_operands,
     list_text_constants,
 )
@@ -79,15 +80,14 @@ _CONSTANT_TEST = re.compile(r"COMPARE_(EQUAL|NOTEQUAL|IN|NOT_IN)|!?~~\*?|starts_
 _NULL_TESTS = ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL")
 _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
-# `E11` or `250.0`, but not the missing-value codes `9999` and `8888`.
-_CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|(?!999|8888)[1-9]\d\d(\\?\.\??)?\d)")
+_CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|[1-9]\d\d(\\?\.\??)?\d)")  # E11, 250.0
+_MISSING_VALUE_CODE = re.compile(r"\b(999|8888)[\d.]*")
 _ROW_SENSITIVE_AGGREGATE = re.compile(r"f?sum|count(_star)?|f?avg|mean|median")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _WRITING_OPERATORS = ("INSERT", "UPDATE", "MERGE_INTO")
 # A table's definition is not bound. A write binds its defaults, and a CHECK can only fail.
 _UNTRACED_FIELDS = ("children", "info", "table_info")
-_NULL_EXTENDED_SIDES = {"LEFT": [1], "SINGLE": [1], "RIGHT": [0], "FULL": [0, 1]}
-_SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
+SET_OPERATORS = ("UNION", "EXCEPT", "INTERSECT", "RECURSIVE_CTE")
 _TRANSPARENT_OPERATORS = ("FILTER", "ORDER_BY", "LIMIT", "DISTINCT", "SAMPLE", "CROSS_PRODUCT")
 _PROJECTION_MAP_SIDES = {
     "projection_map": 0,
@@ -112,7 +112,6 @@ class TextUse:
     function: str = ""  # For "pattern" and "other".
     is_partial: bool = False  # It is within an aggregate, and another one counts every row.
     ignores_markers: bool = False  # It is the comparison in `try_cast(nullif(x, '') AS INT)`.
-    null_extended_origins: Origins = frozenset()  # For a grouping: the tracer's at that operator.
 
 
 class PlanTracer:
@@ -132,7 +131,6 @@ class PlanTracer:
         self._operator_kind = ""
         self._result: Columns = None
         self.scanned_views: set[str] = set()
-        self._null_extended_origins = Origins()  # An outer join, UNION or CASE may add NULL.
 
     def get_result_origins(self, index: int) -> Origins:
         """Return the origins of a column of the plan that was traced last."""
@@ -151,9 +149,9 @@ class PlanTracer:
 
     def _trace_operator(self, node: Node) -> Columns:
         kind = node["type"].removeprefix("LOGICAL_")
-        children = []
+        children: list[Columns] = []
         for child in node.get("children", ()):
-            children.append(self._trace_operator(child))
+            children.append(self._trace_child(node, child, children))
             if kind in ("MATERIALIZED_CTE", "RECURSIVE_CTE"):
                 self._tables[node["table_index"]] = children[0]
             elif kind == "DELIM_JOIN":
@@ -165,8 +163,7 @@ class PlanTracer:
             if condition.get("right"):
                 left = self._trace_expression(condition["left"], children[0])
                 right = self._trace_expression(condition["right"], children[1])
-                if left != right:  # A correlated subquery joins a column with itself in this way.
-                    self._add_null_safe_comparison(condition["comparison"], [left, right])
+                self._add_null_safe_comparison(condition["comparison"], [left, right])
                 is_ordering = _ORDERING_NODE.fullmatch(condition["comparison"])
                 self._add_comparison("order" if is_ordering else "equality", [left, right])
             else:
@@ -188,12 +185,14 @@ class PlanTracer:
         )
         if kind in _WRITING_OPERATORS:  # The defaults, and the actions of a MERGE.
             expressions.append(other_origins)
-        for side in _NULL_EXTENDED_SIDES.get(node.get("join_type", ""), ()):
-            self._null_extended_origins |= Origins().union(*children[side] or [self._all_origins])
         for field, side in _PROJECTION_MAP_SIDES.items():
             if node.get(field) and (columns := children[side]):
                 children[side] = [self._get_origins(columns, index) for index in node[field]]
         return self._get_outputs(kind, node, children, groups + expressions)
+
+    def _trace_child(self, parent: Node, child: Node, siblings: list[Columns]) -> Columns:
+        """`siblings` has the outputs of the children of `parent` that precede `child`."""
+        return self._trace_operator(child)
 
     def _trace_expressions(self, nodes: Sequence[Node], inputs: Columns) -> list[Origins]:
         """Trace an operator's expressions, and set `is_partial` in their uses."""
@@ -226,13 +225,10 @@ class PlanTracer:
             return children[0] and children[0] + [Origins()] * (join_type == "MARK")
         if kind in _TRANSPARENT_OPERATORS or kind.endswith("_JOIN"):
             return inputs
-        if kind in _SET_OPERATORS:
+        if kind in SET_OPERATORS:
             width = node["column_count"]
             inputs = inputs or [self._all_origins] * width
             outputs = [Origins().union(*inputs[index::width]) for index in range(width)]
-            for index, origins in enumerate(inputs):
-                if not get_input_columns(origins):
-                    self._null_extended_origins |= outputs[index % width]
             if kind in ("EXCEPT", "INTERSECT") or node.get("setop_all") is False:
                 self._add_groupings(outputs)
             return outputs
@@ -324,11 +320,7 @@ class PlanTracer:
                     origins |= nested
             for partition in node.get("partitions", ()):
                 self._add_groupings([self._trace_expression(partition, inputs)])
-        origins = self._derive_origins(node, operands, origins)
-        branches = [it["then_expr"] for it in node.get("case_checks", ())]
-        if branches and any(map(_is_null, [*branches, node["else_expr"]])):
-            self._null_extended_origins |= origins
-        return origins
+        return self._derive_origins(node, operands, origins)
 
     def _trace_conjunction(self, node: Node, inputs: Columns) -> Origins:
         """Record `x = 'a' OR x = 'b'` as `x IN ('a', 'b')`, and likewise patterns and negations."""
@@ -451,9 +443,7 @@ class PlanTracer:
             self._add_groupings([Origins().union(*operands)], "null_safe")
 
     def _add_groupings(self, keys: list[Origins], kind: str = "equality") -> None:
-        """A NULL that a later operator adds cannot reach `keys`."""
-        extended_origins = self._null_extended_origins
-        self._uses += [TextUse(kind, it, null_extended_origins=extended_origins) for it in keys]
+        self._uses += [TextUse(kind, it) for it in keys]
 
     def _add_pattern(self, function: str, operands: list[Origins]) -> None:
         function = function.removeprefix("!").removeprefix("not_")
@@ -537,17 +527,17 @@ def _list_excluding_tests(node: Node) -> list[Node]:
     checks = node.get("case_checks", ())
     for index, check in enumerate(checks):
         results = [*(it["then_expr"] for it in checks[index + 1 :]), node["else_expr"]]
-        result_indexes = {_get_reference_index(it) for it in results if not _is_null(it)}
+        result_indexes = {_get_reference_index(it) for it in results if not is_null_constant(it)}
         for test in _list_alternatives(check["when_expr"]):
             reference_index = _get_reference_index(next(iterate_operands(test), {}))
-            if _is_null(check["then_expr"]) and node["else_expr"] in iterate_operands(test):
+            if is_null_constant(check["then_expr"]) and node["else_expr"] in iterate_operands(test):
                 tests.append(test)  # This is `nullif`.
             elif reference_index is None:
                 continue
             elif test["type"] == "OPERATOR_IS_NULL":
                 null_indexes.add(reference_index)
             elif reference_index in null_indexes or (
-                _is_null(check["then_expr"]) and result_indexes <= {reference_index}
+                is_null_constant(check["then_expr"]) and result_indexes <= {reference_index}
             ):
                 tests.append(test)
     return tests
@@ -567,7 +557,7 @@ def _find_marker_independent_child(node: Node) -> Node | None:
             return None
         test: Node = checks[0]["when_expr"]
         operand, constant = iterate_operands(test)
-        is_nullif = _is_null(checks[0]["then_expr"]) and operand == case["else_expr"]
+        is_nullif = is_null_constant(checks[0]["then_expr"]) and operand == case["else_expr"]
         return test if is_nullif and get_constant(constant) == "" else None
     if not any(map(_CONSTANT_TEST.fullmatch, (get_function_name(node), str(node.get("type"))))):
         return None
@@ -594,7 +584,7 @@ def _list_nulled_dates(node: Node) -> list[str]:
     """Return the ISO dates that `node` replaces with NULL, as `nullif(x, '0000-00-00')` does."""
     checks = node.get("case_checks", ())
     dates: list[str] = []
-    for check in checks if all(_is_null(it["then_expr"]) for it in checks) else ():
+    for check in checks if all(is_null_constant(it["then_expr"]) for it in checks) else ():
         if check["when_expr"]["type"] in ("COMPARE_EQUAL", "COMPARE_IN"):
             operand, *others = iterate_operands(check["when_expr"])
             if format_expression(operand) == format_expression(node["else_expr"]):
@@ -605,6 +595,8 @@ def _list_nulled_dates(node: Node) -> list[str]:
 def _replaces_code(call: Node) -> bool:
     """Return whether `call` replaces a constant code with other text than a spelling of it."""
     pattern, replacement = (str(get_constant(it)) for it in call["children"][1:3])
+    if not replacement:  # `replace(weight, '9999', '')` must not match 99.99.
+        pattern = _MISSING_VALUE_CODE.sub("", pattern)
     code = _CODE_LITERAL.search(pattern)
     return code is not None and code[0][:2] not in replacement and "\\" not in replacement
 
@@ -622,12 +614,6 @@ def _get_reference_index(node: Node) -> int | None:
     ):
         return _get_reference_index(next(iterate_operands(node)))
     return int(node["index"]) if node.get("type") == "BOUND_REF" else None
-
-
-def _is_null(node: Node) -> bool:
-    if node["type"] == "OPERATOR_CAST":
-        return _is_null(next(iterate_operands(node)))
-    return node["type"] == "VALUE_CONSTANT" and bool(node["value"].get("is_null"))
 
 
 def _has_text(node: Node) -> bool:

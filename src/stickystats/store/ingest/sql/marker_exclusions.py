@@ -1,0 +1,202 @@
+"""Tracing the markers that a condition has removed from a value, as `nullif(x, 'NA')` does."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+from stickystats.query.codes import COMMON_NULL_TOKENS
+from stickystats.store.ingest.sql.origins import (
+    InputColumn,
+    Node,
+    Origins,
+    get_constant,
+    get_filter,
+    get_function_name,
+    is_null_constant,
+    iterate_operands,
+    list_predicates,
+)
+from stickystats.store.ingest.sql.text_formats import DATE_MARKER
+from stickystats.store.ingest.sql.text_uses import Columns, PlanTracer
+
+Exclusions = frozenset[tuple[int, str]]  # An input's index, and a marker in lower case.
+
+_ANY_INDEX = -1  # Below a lateral function, references have no index.
+LIST_SEARCH = re.compile(r"(list_|array_)?(contains|has)")
+# The tests of a text against an equal constant, by their result.
+_TESTS_BY_RESULT = {
+    True: re.compile(
+        rf"COMPARE_(EQUAL|IN|NOT_DISTINCT_FROM)|~~\*?|regexp_(matches|full_match)"
+        rf"|{LIST_SEARCH.pattern}"
+    ),
+    False: re.compile(r"COMPARE_(NOTEQUAL|NOT_IN|DISTINCT_FROM|(LESS|GREATER)THAN)|!~~\*?"),
+}
+_NULL_TESTS_BY_RESULT = {True: "OPERATOR_IS_NOT_NULL", False: "OPERATOR_IS_NULL"}
+_MARKER_PRESERVING_FUNCTION = re.compile(r"[lr]?trim|lower|upper|[lu]case|left|replace|split_part")
+
+
+class ExclusionTracer(PlanTracer):
+    """Sets `InputColumn.excluded_markers` wherever a row with such a marker has no effect."""
+
+    def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
+        super().__init__(columns_by_view)
+        # By a node's `id`, for the inputs of an expression or the outputs of an operator.
+        # Each entry retains its node, so that the `id` is not reused.
+        self._exclusions: dict[int, tuple[Node, Exclusions]] = {}
+
+    def _get_exclusions(self, node: Node) -> Exclusions:
+        return self._exclusions.get(id(node), (node, Exclusions()))[1]
+
+    def _add_exclusions(self, node: Node, exclusions: Exclusions) -> None:
+        if exclusions:
+            self._exclusions[id(node)] = node, exclusions | self._get_exclusions(node)
+
+    def _trace_child(self, parent: Node, child: Node, siblings: list[Columns]) -> Columns:
+        """A filter also applies to the joins and projections below it."""
+        kind, join_type, exclusions = parent["type"], parent.get("join_type"), Exclusions()
+        has_projection = any(it for name, it in parent.items() if "projection" in name)
+        is_transparent = kind in ("LOGICAL_FILTER", "LOGICAL_CROSS_PRODUCT")
+        is_transparent |= join_type in ("INNER", "LEFT", "RIGHT", "FULL", "SINGLE")
+        is_transparent |= join_type in ("SEMI", "ANTI", "MARK") and not siblings
+        if is_transparent and not has_projection:
+            exclusions = self._get_exclusions(parent)
+        elif kind == "LOGICAL_PROJECTION":
+            expressions = dict(enumerate(parent["expressions"]))
+            exclusions = Exclusions(
+                (expressions[index]["index"], text)
+                for index, text in self._get_exclusions(parent)
+                if expressions.get(index, {}).get("type") == "BOUND_REF"
+            )
+        for predicate in list_predicates(parent):
+            exclusions |= _find_markers_with_result(predicate, False)
+        for sibling in siblings:
+            exclusions = Exclusions(
+                (index - len(sibling), text)
+                for index, text in exclusions
+                if sibling is not None and index >= len(sibling)
+            )
+        self._add_exclusions(child, exclusions)
+        return _apply_exclusions(super()._trace_child(parent, child, siblings), exclusions)
+
+    def _trace_expression(self, node: Any, inputs: Columns) -> Origins:
+        if not isinstance(node, dict):
+            return super()._trace_expression(node, inputs)
+        matched = Exclusions()
+        for check in node.get("case_checks", ()):
+            self._add_exclusions(check, matched)
+            condition = check["when_expr"]
+            self._add_exclusions(check["then_expr"], _find_markers_with_result(condition, False))
+            matched |= _find_markers_with_result(condition, True)
+            self._add_exclusions(node["else_expr"], matched)
+        for condition in (it["when_expr"] for it in node.get("case_checks", ())):
+            operands = list(iterate_operands(condition))
+            is_empty_test = condition["type"] == "COMPARE_EQUAL" and get_constant(operands[1]) == ""
+            if is_empty_test or condition["type"] == "OPERATOR_IS_NULL":
+                self._add_exclusions(condition, matched)  # A later branch gets the marker.
+        exclusions = self._get_exclusions(node).union(
+            _find_markers_with_result(node, True),
+            _find_markers_with_result(node, False),
+            _find_markers_with_result(get_filter(node), False),
+        )
+        origins = super()._trace_expression(node, _apply_exclusions(inputs, exclusions))
+        if get_function_name(node) in ("list_filter", "array_filter", "filter"):
+            predicate = (node.get("function_data") or {}).get("lambda_expr") or {}
+            rejected = _find_markers_with_result(predicate, False)
+            return exclude_markers(origins, (text for index, text in rejected if index == 0))
+        return origins
+
+
+def exclude_markers(origins: Origins, texts: Iterable[str]) -> Origins:
+    markers = _select_markers(texts)
+    if not markers:
+        return origins
+    return Origins(
+        replace(it, excluded_markers=tuple(sorted(markers.union(it.excluded_markers))))
+        if isinstance(it, InputColumn)
+        else it
+        for it in origins
+    )
+
+
+def _select_markers(texts: Iterable[str]) -> set[str]:
+    """Other constants are omitted, since each would multiply the origins of a UNION."""
+    return {
+        it for it in map(str.lower, texts) if it in COMMON_NULL_TOKENS or DATE_MARKER.fullmatch(it)
+    }
+
+
+def _apply_exclusions(columns: Columns, exclusions: Exclusions) -> Columns:
+    if columns is None or not exclusions:
+        return columns
+    return [
+        exclude_markers(origins, (text for it, text in exclusions if it in (index, _ANY_INDEX)))
+        for index, origins in enumerate(columns)
+    ]
+
+
+def _find_markers_with_result(condition: Node, result: bool) -> Exclusions:
+    """Return the markers that `condition` names, and for which it is `result` in every row."""
+    kind = str(condition.get("type"))
+    if kind == "OPERATOR_NOT":
+        return _find_markers_with_result(condition["children"][0], not result)
+    if kind == _NULL_TESTS_BY_RESULT[not result]:
+        return _find_nulled_markers(condition["children"][0])
+    if kind in ("CONJUNCTION_AND", "CONJUNCTION_OR"):
+        children = condition["children"]
+        markers = [_find_markers_with_result(it, result) for it in children]
+        exclusions = Exclusions().union(*markers)
+        if result != (kind == "CONJUNCTION_OR"):  # Every child must have that result.
+            for child, child_markers in zip(children, markers, strict=True):
+                if child["type"] == _NULL_TESTS_BY_RESULT[result]:
+                    tested_index = _get_input_index(child["children"][0])
+                    exclusions = Exclusions(it for it in exclusions if it[0] == tested_index)
+                else:
+                    exclusions &= child_markers
+        return exclusions
+    if not any(map(_TESTS_BY_RESULT[result].fullmatch, (kind, get_function_name(condition)))):
+        return Exclusions()
+    subject, *arguments = list(iterate_operands(condition)) or [{}]
+    return Exclusions(
+        (index, text)
+        for argument in arguments
+        for variable, constant in ((subject, argument), (argument, subject))
+        if (index := _get_input_index(variable)) is not None
+        for text in _select_markers(_list_constants(constant))
+    )
+
+
+def _find_nulled_markers(node: Node) -> Exclusions:
+    """Return the markers for which `node`, a possibly nested `nullif`, is NULL."""
+    if not _is_nullif(node):
+        return Exclusions()
+    matches = (_find_markers_with_result(it["when_expr"], True) for it in node["case_checks"])
+    return _find_nulled_markers(node["else_expr"]).union(*matches)
+
+
+def _is_nullif(node: Node) -> bool:
+    checks = node.get("case_checks", ())
+    return bool(checks) and all(is_null_constant(it["then_expr"]) for it in checks)
+
+
+def _list_constants(node: Node) -> list[str]:
+    if node["type"] == "OPERATOR_CAST" or get_function_name(node) == "list_value":
+        return [text for it in iterate_operands(node) for text in _list_constants(it)]
+    constant = get_constant(node)
+    return [constant] if isinstance(constant, str) else []
+
+
+def _get_input_index(node: Node) -> int | None:
+    """Return the index of the input whose marker `node` returns, as `trim(nullif(x, ''))` does."""
+    operands = list(iterate_operands(node))
+    if _is_nullif(node):
+        return _get_input_index(node["else_expr"])
+    if (
+        node["type"] == "OPERATOR_CAST"
+        or (node["type"] == "OPERATOR_COALESCE" and all(map(_list_constants, operands[1:])))
+        or _MARKER_PRESERVING_FUNCTION.fullmatch(get_function_name(node))
+    ):
+        return _get_input_index(operands[0])
+    if node["type"] == "BOUND_COLUMN_REF":
+        return _ANY_INDEX
+    return int(node["index"]) if node["type"] == "BOUND_REF" else None
