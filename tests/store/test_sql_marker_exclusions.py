@@ -66,6 +66,7 @@ def test_removed_marker_needs_no_option(load_query, subquery):
         "FROM t JOIN t AS u USING (id) WHERE u.v <> 'NULL' AND t.v <> 'ICU'",
         "FROM t WHERE v <> 'ICU' AND id IN (SELECT id FROM t WHERE v <> 'NULL')",
         "SELECT id FROM t GROUP BY id HAVING count(v) = count(*) FILTER (v <> 'NULL')",
+        "FROM t, unnest(string_split(v, ';')) AS u(part) WHERE part <> 'ICU'",
         "FROM t JOIN wards ON v = ward",
         "FROM t, wards WHERE lower(v) = lower(ward)",
         "FROM t WHERE v IN (SELECT ward FROM wards)",

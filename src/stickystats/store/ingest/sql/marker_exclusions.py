@@ -33,7 +33,7 @@ _TESTS_BY_RESULT = {
     False: re.compile(r"COMPARE_(NOTEQUAL|NOT_IN|DISTINCT_FROM|(LESS|GREATER)THAN)|!~~\*?"),
 }
 _NULL_TESTS_BY_RESULT = {True: "OPERATOR_IS_NOT_NULL", False: "OPERATOR_IS_NULL"}
-_MARKER_PRESERVING_FUNCTION = re.compile(r"[lr]?trim|lower|upper|[lu]case|left|replace|split_part")
+_MARKER_PRESERVING_FUNCTION = re.compile(r"[lr]?trim|lower|upper|[lu]case|left|replace")
 
 
 class ExclusionTracer(PlanTracer):
@@ -78,6 +78,15 @@ class ExclusionTracer(PlanTracer):
             )
         self._add_exclusions(child, exclusions)
         return _apply_exclusions(super()._trace_child(parent, child, siblings), exclusions)
+
+    def _trace_table(self, kind: str, node: Node, inputs: Columns, constants: Origins) -> Columns:
+        """A lateral function returns its arguments' texts, not those of the inputs after them."""
+        outputs = super()._trace_table(kind, node, inputs, constants)
+        argument_count = len(node.get("input_table_types", ()))
+        if kind == "GET" and inputs and outputs and argument_count:
+            width = len(node["column_indexes"])
+            outputs[:width] = [Origins().union(*inputs[:argument_count])] * width
+        return outputs
 
     def _trace_expression(self, node: Any, inputs: Columns) -> Origins:
         if not isinstance(node, dict):
