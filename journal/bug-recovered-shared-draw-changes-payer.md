@@ -20,4 +20,5 @@ heavy. Such a pair took 0.29 s instead of 0.04 s at 3 sites.
 **Still open.** If both releases were pending at the backup, they are published again in a new order, so the payer can change:
 `test_releases_that_were_pending_at_the_backup_keep_their_payers` is an expected failure. No fix was built: that publication would
 have to wait for a reading of the sites' audit trails. The second release also stops waiting after 20 repeats, since a new
-leader can have queued the first behind it.
+leader can have queued the first behind it. Of 1,500 seeds of the preset `lost_quotas` from 1510000, 4 ended above a quota before
+the fix. Seed 1510259 still does, and has such a pair in its backup.
