@@ -150,6 +150,8 @@ def test_null_axes_stay_null():
         np.linspace(4, 14, 101),
         np.cumsum([0.1] * 500),
         pd.Series([19.4, 19.7], dtype="float32"),
+        np.arange(18.5, 19.5, 0.1, dtype="float32"),
+        pd.Series(np.arange(-3, 3, 0.01, dtype="float32")),
     ],
 )
 def test_computed_edges_have_no_rounding_error(edges):
@@ -162,6 +164,12 @@ def test_computed_edges_have_no_rounding_error(edges):
 )
 def test_deliberate_offset_from_zero_is_kept(edges):
     assert encode_statistic(Histogram(Edges("bmi", edges)))["by"][0]["edges"][0] > 0
+
+
+@pytest.mark.parametrize("edges", [[0, 10, 20.000002], [0, 0.33333334, 0.6666667, 1]])
+def test_float32_edges_outside_a_decimal_range_are_unchanged(edges):
+    (axis,) = encode_statistic(Histogram(Edges("bmi", np.array(edges, "float32"))))["by"]
+    assert axis["edges"] == edges
 
 
 def test_literal_edges_are_unchanged():

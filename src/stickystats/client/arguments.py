@@ -2,12 +2,29 @@
 
 import math
 from collections.abc import Mapping
+from fractions import Fraction
 from numbers import Real
 from typing import Any
 
 import msgspec
 
 from stickystats.client.errors import ConfigurationError, InvalidRequest
+
+_FLOAT32_DIGITS = 6
+
+
+def _round_float32_range(array: Any, values: list[float]) -> list[float]:
+    """Return `values`, the decimals of `array`, without the error of a float32 `np.arange`."""
+    if len(array) < 3 or any(
+        item != array[0] + index * (array[1] - array[0]) for index, item in enumerate(array)
+    ):
+        return values
+    start, second = (Fraction(str(value)) for value in values[:2])
+    exact_values = [float(start + index * (second - start)) for index in range(len(values))]
+    return [
+        exact if exact == float(f"{exact:.{_FLOAT32_DIGITS}g}") else value
+        for exact, value in zip(exact_values, values, strict=True)
+    ]
 
 
 def convert_argument(name: str, value: Any) -> Any:
@@ -22,7 +39,10 @@ def convert_argument(name: str, value: Any) -> Any:
     if isinstance(value, Mapping):
         return {str(key): convert_argument(f"{name}.{key}", item) for key, item in value.items()}
     if getattr(value, "ndim", 0) > 0:
-        value = list(value.__array__())  # Its items keep their dtype.
+        array = value.__array__()
+        values = convert_argument(name, list(array))  # Its items keep their dtype.
+        is_float32_vector = array.ndim == 1 and array.dtype == "float32"
+        return _round_float32_range(array, values) if is_float32_vector else values
     if isinstance(value, set | frozenset) and name.endswith(".cases") and len(value) > 1:
         raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
     if isinstance(value, list | tuple | range | set | frozenset):
