@@ -138,6 +138,13 @@ exposures AS (
     FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
 ),
 
+-- Only version 5.4 of the common data model has procedure_end_date.
+procedure_events AS (
+    SELECT person_id, procedure_concept_id, procedure_source_concept_id, procedure_date,
+           procedure_end_date
+    FROM (FROM procedure_occurrence UNION ALL BY NAME SELECT NULL AS procedure_end_date WHERE false)
+),
+
 -- 9201 is "Inpatient Visit", 9203 is "Emergency Room Visit", and 262 is both.
 visit_roots (domain, code) AS (
     VALUES ('inpatient_conditions', 9201), ('inpatient_conditions', 262),
@@ -175,8 +182,8 @@ events AS (
     FROM exposures
     UNION ALL
     SELECT 'procedures', unnest(parse_event(
-        person_id, procedure_concept_id, procedure_date, NULL, 'procedure_date'))
-    FROM procedure_occurrence
+        person_id, procedure_concept_id, procedure_date, procedure_end_date, 'procedure_date'))
+    FROM procedure_events
     UNION ALL
     SELECT 'visits', * FROM visits
     UNION ALL
@@ -199,8 +206,9 @@ events AS (
     FROM condition_occurrence
     UNION ALL
     SELECT 'source_procedures', unnest(parse_event(
-        person_id, procedure_source_concept_id, procedure_date, NULL, 'procedure_date'))
-    FROM procedure_occurrence
+        person_id, procedure_source_concept_id, procedure_date, procedure_end_date,
+        'procedure_date'))
+    FROM procedure_events
 ),
 
 -- prior_days is null for an event outside every observation period.

@@ -223,6 +223,13 @@ def test_unambiguous_end_in_1999_loads(tmp_path):
     assert select_persons("has_code(drugs, '4')") == [1, 2]
 
 
+def test_procedure_lasts_until_its_end_date(tmp_path, monkeypatch):
+    header = TABLES["procedure_occurrence"][0] + ",procedure_end_date"
+    monkeypatch.setitem(TABLES, "procedure_occurrence", [header])
+    rows = ["1,4,2017-12-20,0,2018-02-01", "2,4,2017-12-20,0,"]
+    assert load_export(tmp_path, procedure_occurrence=rows)("has_code(procedures_365d, '4')") == [1]
+
+
 def test_end_century_is_not_checked_for_a_start_after_the_index_date(tmp_path):
     rows = ["1,4,01-MAY-18,30-MAY-18", "2,4,01-MAY-24,01-MAY-32"]
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]

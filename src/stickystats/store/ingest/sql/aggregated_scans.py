@@ -37,6 +37,7 @@ class Scan:
         constants = (
             (column, text)
             for use in uses
+            if not use.is_implied
             for column in use.origins
             if use.kind != "cast" and isinstance(column, InputColumn) and column.view == self.view
             for text in ([None] if use.kind in ("selection", "group") else use.literals)
@@ -137,7 +138,7 @@ class ScanTracer(DependencyTracer):
         use_count = len(self._uses)
         super()._add_uses(node, operands)
         for use in self._uses[use_count:]:
-            if use.kind == "constant":
+            if use.kind == "constant" and not use.is_implied:
                 self._matched_columns[id(node)] = node, use.origins
 
     def _find_selected_columns(self, node: Node, ignores_zero: bool = True) -> Origins:

@@ -15,6 +15,7 @@ from stickystats.store.ingest.sql.origins import (
     get_function_name,
     is_null_constant,
     iterate_operands,
+    list_constants,
     list_predicates,
 )
 from stickystats.store.ingest.sql.text_formats import DATE_MARKER
@@ -171,7 +172,7 @@ def _find_markers_with_result(condition: Node, result: bool) -> Exclusions:
         for argument in arguments
         for variable, constant in ((subject, argument), (argument, subject))
         if (index := _get_input_index(variable)) is not None
-        for text in _select_markers(_list_constants(constant))
+        for text in _select_markers(list_constants(constant))
     )
 
 
@@ -188,13 +189,6 @@ def _is_nullif(node: Node) -> bool:
     return bool(checks) and all(is_null_constant(it["then_expr"]) for it in checks)
 
 
-def _list_constants(node: Node) -> list[str]:
-    if node["type"] == "OPERATOR_CAST" or get_function_name(node) == "list_value":
-        return [text for it in iterate_operands(node) for text in _list_constants(it)]
-    constant = get_constant(node)
-    return [constant] if isinstance(constant, str) else []
-
-
 def _get_input_index(node: Node) -> int | None:
     """Return the index of the input whose marker `node` returns, as `trim(nullif(x, ''))` does."""
     operands = list(iterate_operands(node))
@@ -202,7 +196,7 @@ def _get_input_index(node: Node) -> int | None:
         return _get_input_index(node["else_expr"])
     if (
         node["type"] == "OPERATOR_CAST"
-        or (node["type"] == "OPERATOR_COALESCE" and all(map(_list_constants, operands[1:])))
+        or (node["type"] == "OPERATOR_COALESCE" and all(map(list_constants, operands[1:])))
         or _MARKER_PRESERVING_FUNCTION.fullmatch(get_function_name(node))
     ):
         return _get_input_index(operands[0])

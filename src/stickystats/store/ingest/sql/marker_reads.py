@@ -31,6 +31,7 @@ from stickystats.store.ingest.sql.text_uses import SET_OPERATORS, Columns
 # Conversions fail or return NULL for a marker. `MarkerChecker` has its own rules for the others.
 _EXEMPT_NODE = re.compile(r"OPERATOR_(CAST|IS_NULL|IS_NOT_NULL)|(A|DE)SCENDING")
 _EXEMPT_FUNCTION = re.compile(r"_parse_\w+|(try_)?strptime|typeof|error|count|struct_extract")
+_NULL_SKIPPING_FUNCTION = re.compile(r"any_value|arg_?(min|max)|(min|max)_by|mode")
 _BOOLEAN_FUNCTION = re.compile(
     r"!?~~[*~]?|i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains"
     r"|regexp_(matches|full_match)"
@@ -115,6 +116,10 @@ class MarkerTracer(ExclusionTracer):
             for child in node["children"][-2:-1]:
                 self._register_predicate(child)
         origins = super()._trace_expression(node, inputs)
+        if _NULL_SKIPPING_FUNCTION.fullmatch(get_function_name(node)) or node.get("ignore_nulls"):
+            self.reads += (
+                MarkerRead(self._node_origins[id(it)][1]) for it in node.get("children", ())[:1]
+            )
         if can_add_null(node):
             origins = _add_null(origins)
         self._node_origins[id(node)] = node, origins

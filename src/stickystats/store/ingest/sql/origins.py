@@ -139,6 +139,14 @@ def get_constant(node: Node) -> str | int | None:
     )
 
 
+def list_constants(node: Node) -> list[str]:
+    """Return the texts of a constant or of a list of constants, in their order."""
+    if node["type"] == "OPERATOR_CAST" or get_function_name(node) == "list_value":
+        return [text for it in iterate_operands(node) for text in list_constants(it)]
+    constant = get_constant(node)
+    return [constant] if isinstance(constant, str) else []
+
+
 def get_type(node: Node) -> Node:
     return dict(node.get("return_type") or node.get("value", {}).get("type") or {"id": ""})
 

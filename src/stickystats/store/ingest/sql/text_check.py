@@ -5,6 +5,7 @@ column suffices for a refusal, since a filter may select exactly the rows like i
 """
 
 import re
+from dataclasses import replace
 
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.conventions import get_unbounded_column
@@ -24,6 +25,7 @@ from stickystats.store.ingest.sql.origins import (
 from stickystats.store.ingest.sql.text_formats import (
     ISO_DATE,
     ISO_TIME,
+    are_numbers_concatenated,
     choose_parse_function,
     find_two_date_formats,
     get_date_format,
@@ -31,9 +33,11 @@ from stickystats.store.ingest.sql.text_formats import (
     has_dates,
     has_times,
     is_number_changed,
+    label_date_fields,
 )
 from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_order_safe
 from stickystats.store.ingest.sql.text_uses import TextUse
+from stickystats.store.ingest.sql.time_formats import check_time_formats
 from stickystats.store.options import DecimalSeparator, LoadError
 
 _NON_FINITE = r"(?i)^\s*[-+]?(nan(\(.*)?|inf|infinity)\s*$"
@@ -75,6 +79,9 @@ _UNPADDED_ICD_9_QUERY = r"""
 _SUBSTRING_STEP = re.compile(r'"(left|substr|substring|array_slice)"')
 _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
+# Excel rounds an integer of 12 digits or more, and a float one of 16 or more.
+_ROUNDED_INTEGER = r"-?\d([.,]\d{0,5})?E\+1[1-4]|-?\d([.,]\d+)?[eE]\+?1[5-8]|-?(9\d{15}|\d{17,})\.0"
+_NUMBER_CLEANING_STEP = re.compile(r"regexp_replace.*\[\^[^]]*\.")
 _FORMATTED_FLOAT = re.compile(r"\d[.,]\d+[eE]\+?(\d\d?)")
 _NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _CAST_EXAMPLES = {
@@ -98,7 +105,14 @@ class TextChecker:
         is_parsed = use.kind in ("integer", "decimal")
         if is_parsed or _NUMERIC_TYPE.search(get_element_type(use.target_type or {"id": ""})["id"]):
             self._check_cleaned_numbers(use)
+        if use.kind in ("integer", "strptime") and use not in self._checked_uses:
+            self._checked_uses.append(use)
+            if use.time_formats:
+                check_time_formats(self._facts, use)
+            else:
+                self._check_rounded_identifiers(use)
         describe_problem = {
+            "offset": self._describe_offset_problem,
             "order": self._describe_order_problem,
             "equality": self._describe_equality_problem,
             "cast": self._describe_cast_problem,
@@ -138,6 +152,39 @@ class TextChecker:
         if use.kind in ("equality", "pattern") and any(map(_SHORT_ICD_9_CODE.search, use.literals)):
             self._check_leading_zeros(columns)
 
+    def _check_rounded_identifiers(self, use: TextUse) -> None:
+        """`parse_integer` would expand `1.23457E+11` into an identifier that joins no row."""
+        for column in get_input_columns(use.origins):
+            name = spelling.fold_name(column.name)
+            is_identifier = name == self._key_name or _IDENTIFIER_NAME.fullmatch(name)
+            if not is_identifier or all(map(_INTEGER.fullmatch, self._facts.get_examples(column))):
+                continue
+            query = "FROM texts WHERE regexp_full_match(value, $pattern)"
+            if row := self._facts.query_texts(query, [column], pattern=_ROUNDED_INTEGER):
+                raise LoadError(
+                    f"column {column.name!r} of {column.view} has the identifier {row[0]!r}, but "
+                    "the export may have rounded it; export the column with all its digits"
+                )
+
+    def _describe_offset_problem(
+        self, use: TextUse, columns: list[InputColumn], texts: set[str]
+    ) -> str | None:
+        """A column's last step must select the same fields of `1/5/2024` and `12/15/2024`."""
+        for column in (it for it in columns if it.steps and self._has_dates([it])):
+            examples = self._facts.get_examples(replace(column, steps=column.steps[:-1]))
+            dates = sorted(filter(get_date_format, examples))
+            if len({len(spelling.remove_time(it)) for it in dates}) < 2:
+                continue
+            last_step = replace(column, steps=column.steps[-1:])
+            dates_by_fields = {}
+            for text in dates:
+                labels = "".join(apply_steps(last_step, label_date_fields(text))).strip()
+                dates_by_fields[re.sub(r"(\d)\1+", r"\1", labels)] = text
+            if len(dates_by_fields) > 1:
+                first, second, *_ = dates_by_fields.values()
+                return f"reads different fields of {first!r} and {second!r} at a fixed offset"
+        return None
+
     def _check_leading_zeros(self, columns: list[InputColumn]) -> None:
         """Without its leading zero, the ICD-9 code `04111` equals another code."""
         for column in sorted({it.remove_steps() for it in columns} - self._zero_checked_columns):
@@ -165,6 +212,12 @@ class TextChecker:
                     advice = f"use parse_date({column.name})"
                 elif not is_date and is_number_changed(text, results):
                     advice = "keep its sign and separators, and use parse_number"
+                elif (
+                    not is_date
+                    and any(map(_NUMBER_CLEANING_STEP.search, column.steps))
+                    and are_numbers_concatenated(text, results)
+                ):
+                    advice = "extract one number with its exponent, and use parse_number"
                 else:
                     continue
                 raise LoadError(

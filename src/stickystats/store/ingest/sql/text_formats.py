@@ -1,5 +1,6 @@
 """Recognising the text of dates, times and quantities, whether or not a parser reads it."""
 
+import itertools
 import re
 from collections.abc import Collection
 
@@ -30,6 +31,7 @@ SENTINEL_DATE = (
 DATE_MARKER = re.compile(f"(?i){ZERO_DATE.pattern}|{COMPACT_ZERO_DATE}|{SENTINEL_DATE}")
 
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
+_RANGE_OR_EXPONENT = re.compile(r"\D*(\d[\d.]*) ?(?:[eE][-+]?|[-/:]|to) ?(\d[\d.]*)\D*")
 _NUMBER_WITH_UNIT = re.compile(r"(?:[A-Z]{3} )?[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")
 
 
@@ -83,6 +85,18 @@ def find_two_date_formats(texts: set[str]) -> tuple[str, str] | None:
         {get_date_format(it): it for it in sorted(filter(get_date_format, texts))}.values()
     )
     return (dates[0], dates[1]) if len(dates) > 1 and not all(map(str.isdigit, dates)) else None
+
+
+def label_date_fields(text: str) -> str:
+    """Replace each field's characters with its index, so `1/15/2024` becomes `0/11/2222`."""
+    indexes = itertools.count()
+    return re.sub(r"\d+|[A-Za-z]+", lambda it: str(next(indexes) % 10) * len(it[0]), text)
+
+
+def are_numbers_concatenated(text: str, results: Collection[str]) -> bool:
+    """Return whether `text` is a range or has an exponent, and a result joins its two numbers."""
+    match = _RANGE_OR_EXPONENT.fullmatch(text)
+    return match is not None and match[1] + match[2] in results
 
 
 def is_number_changed(text: str, results: Collection[str]) -> bool:

@@ -25,6 +25,7 @@ from stickystats.store.ingest.sql.origins import (
     is_computed,
     is_null_constant,
     iterate_operands,
+    list_constants,
     list_text_constants,
 )
 from stickystats.store.ingest.sql.text_formats import ISO_DATE
@@ -54,6 +55,7 @@ _GROUPING_FUNCTION = re.compile(r"mode|histogram|entropy|approx_(count_distinct|
 _SUBSTRING_FUNCTION = re.compile(
     r"left|right|substr(ing)?|array_slice|regexp_extract(_all)?|\w*split\w*|string_to_array"
 )
+_OFFSET_FUNCTION = re.compile(r"left|right|substr(ing)?|array_slice")
 _PATTERN_FUNCTION = re.compile(
     r"!?~~[*~]?|(not_)?i?like_escape|(starts|ends)_with|prefix|suffix|\^@|contains|instr|strpos"
     r"|position|regexp_(matches|full_match)|try_strptime"
@@ -102,7 +104,7 @@ Columns = list[Origins] | None  # An operator's output. With None, any input may
 @dataclass(frozen=True)
 class TextUse:
     # order, equality, cast, substring, pattern, null, null_safe, presence, constant, other,
-    # or a parsed type.
+    # offset, strptime, or a parsed type.
     kind: str
     origins: Origins
     target_type: Node | None = None  # Of a cast.
@@ -112,6 +114,8 @@ class TextUse:
     function: str = ""  # For "pattern" and "other".
     is_partial: bool = False  # It is within an aggregate, and another one counts every row.
     ignores_markers: bool = False  # It is the comparison in `try_cast(nullif(x, '') AS INT)`.
+    is_implied: bool = False  # For "constant": the test can match other texts than `literals`.
+    time_formats: tuple[str, ...] = ()  # For "strptime".
 
 
 class PlanTracer:
@@ -164,6 +168,12 @@ class PlanTracer:
                 left = self._trace_expression(condition["left"], children[0])
                 right = self._trace_expression(condition["right"], children[1])
                 self._add_null_safe_comparison(condition["comparison"], [left, right])
+                if condition["comparison"] == "COMPARE_EQUAL" and node.get("join_type") not in (
+                    "ANTI",
+                    "MARK",
+                ):
+                    self._add_implied_constants(left, right - left)
+                    self._add_implied_constants(right, left - right)
                 is_ordering = _ORDERING_NODE.fullmatch(condition["comparison"])
                 self._add_comparison("order" if is_ordering else "equality", [left, right])
             else:
@@ -292,6 +302,11 @@ class PlanTracer:
             comparison["excludes_matches"] = True
         if child := _find_marker_independent_child(node):
             child["ignores_markers"] = True
+        for child in node["children"] if kind == "OPERATOR_COALESCE" else ():
+            while child["type"] == "OPERATOR_CAST":
+                child = next(iterate_operands(child))
+            if get_function_name(child) == "try_strptime":
+                child["has_alternative"] = True
         operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
@@ -372,7 +387,10 @@ class PlanTracer:
             return Origins() if _PREDICATE_NODE.match(str(node.get("type"))) else origins
         if not _has_text(node):
             return Origins()
-        return exclude_texts(derive_origins(node, operands, origins), _list_nulled_dates(node))
+        origins = derive_origins(node, operands, origins)
+        if _OFFSET_FUNCTION.fullmatch(get_function_name(node)) and not is_computed(origins):
+            self._uses.append(TextUse("offset", origins))
+        return exclude_texts(origins, _list_nulled_dates(node))
 
     def _add_uses(self, node: Node, operands: list[Origins]) -> None:
         kind, function = str(node.get("type")), get_function_name(node)
@@ -381,6 +399,11 @@ class PlanTracer:
         is_distinct = node.get("distinct") or node.get("aggregate_type") == "DISTINCT"
         self._add_presence_tests(node, operands)
         self._add_null_safe_comparison(kind, operands)
+        if function.endswith("strptime") and (formats := list_constants(node["children"][1])):
+            name = "" if "has_alternative" in node else function
+            self._uses.append(
+                TextUse("strptime", operands[0], function=name, time_formats=tuple(formats))
+            )
         if function in PARSED_TYPES:
             if not _has_typed_argument(node):
                 self._uses.append(TextUse(PARSED_TYPES[function], operands[0]))
@@ -409,6 +432,10 @@ class PlanTracer:
             if is_constant_like and not node.get("excludes_matches"):
                 exact = (it for it in operands[1] if isinstance(it, str) and "%" not in it)
                 self._uses.append(TextUse("constant", operands[0], literals=frozenset(exact)))
+            if re.match("~~|regexp_", function) and not node.get("excludes_matches"):
+                patterns = (it for it in operands[1] if isinstance(it, str))
+                parts = (part for it in patterns for part in re.split(r"[%^$()|]", it))
+                self._add_implied_constants(operands[0], Origins(parts))
             self._add_pattern(function, operands)
         elif function in ("replace", "regexp_replace") and _replaces_code(node):
             matcher = "contains" if function == "replace" else "regexp_matches"
@@ -425,6 +452,12 @@ class PlanTracer:
             or PRESERVING_FUNCTION.fullmatch(function)
         ):
             self._uses.append(TextUse("other", origins, function=function))
+
+    def _add_implied_constants(self, subject: Origins, matched: Origins) -> None:
+        """Record the words of a pattern or of a joined VALUES list, which `--null` may erase."""
+        words = frozenset(it for it in matched if isinstance(it, str) and it[1:].isalpha())
+        if words and get_input_columns(subject):
+            self._uses.append(TextUse("constant", subject, literals=words, is_implied=True))
 
     def _add_presence_tests(self, node: Node, operands: list[Origins]) -> None:
         """Record each text operand for which the result of `node` depends on whether it is NULL."""
