@@ -13,4 +13,6 @@
 **Independent check.** A third tester (a model) found that a merged and refunded request was charged at a second drop, so the payer
 is now recorded at each site's drop.
 
-**Open.** A coordinator's restore loses that quota charge, because a repair exempts unpublished commits. No fix was tried.
+**After a restore.** A repair exempted every unpublished commit, so a coordinator's restore lost that quota charge. The
+settlement's abort now names the payer, the site's `unpublished` event keeps that name, and the repair reports it:
+`test_repair_recovers_the_quota_charge_of_a_settled_commit`. The simulator's model requires that name too.

@@ -41,5 +41,5 @@ def test_abort_is_uncertain_only_for_attempts_from_before_a_rollback():
     log.start_incarnation()
     log.admit_count({"rho": 2})
     log.change_roster(SITES[:2])
-    [abort] = create_aborts(state, state.sites[SITES[2]])
+    [abort] = create_aborts(state, log.machine.archive, state.sites[SITES[2]])
     assert [item <= abort.last_uncertain_attempt for item in abort.attempts] == [True, False]

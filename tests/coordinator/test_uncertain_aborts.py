@@ -43,5 +43,5 @@ def test_attempt_that_was_open_at_a_reboot_stays_uncertain():
         log.apply_entry(commands.CheckSite(b"id", site, 0, ()))
     log.admit_count({"rho": 2})
     log.change_roster(SITES[:2])
-    [abort] = create_aborts(state := log.machine.state, state.sites[SITES[2]])
+    [abort] = create_aborts(state := log.machine.state, log.machine.archive, state.sites[SITES[2]])
     assert [item <= abort.last_uncertain_attempt for item in abort.attempts] == [True, False]

@@ -1,4 +1,4 @@
-"""A repair charges quota for a lost commit only if the coordinator had not aborted it."""
+"""A repair charges quota for a lost commit unless the coordinator aborted it without a payer."""
 
 import pytest
 from msgspec.structs import replace
@@ -8,8 +8,8 @@ from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.protocol.messages import Refusal
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit
-from tests.simulation.direct import create_prepare
-from tests.simulation.fixtures import DATASET
+from tests.simulation.direct import SITE_NAMES, create_prepare
+from tests.simulation.fixtures import DATASET, create_admit_command
 from tests.site.test_site_restore import list_audit_records
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
@@ -148,16 +148,20 @@ def test_commit_of_a_dropped_site_counts_towards_the_quota_after_its_return():
     assert refusal is not None and refusal.code == "quota_exceeded"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a repair charges no quota for an unpublished commit"
-)
 def test_repair_recovers_the_quota_charge_of_a_settled_commit():
     coordinator = RestorableCoordinator()
     coordinator.apply_command(CREATE_ANALYST)
-    site, attempt = coordinator.sites["site-a"], coordinator.machine.state.last_attempt + 1
-    site.send_calls(replace(create_prepare(attempt, [FIRST]), analyst="ada"))
-    site.send_calls(Commit(DATASET, attempt))
-    site.send_calls(Abort(DATASET, attempt))  # The lost settlement, which charged ada's quota.
+    dropped_name, *remaining_names = SITE_NAMES
+    site = coordinator.sites[dropped_name]
+
+    def get_quota_charge():
+        return coordinator.machine.archive.get_quota_charges("ada", DATASET).get(dropped_name, 0)
+
+    with coordinator.roll_back_on_exit():
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(coordinator.application, "finish_assembly", lambda *arguments: None)
+            coordinator.apply_command(create_admit_command("ada", [FIRST]))
+        coordinator.change_roster(*remaining_names)
+        assert get_quota_charge() == site.dataset.charged > 0
     report_charges(coordinator, site)
-    account = coordinator.machine.admission.ledger.quotas.get_account("ada", DATASET)
-    assert account.charged == site.dataset.charged
+    assert get_quota_charge() == site.dataset.charged

@@ -108,3 +108,33 @@ def test_recovery_of_a_dropped_pooled_release_stays_within_the_quota(gated_netwo
     assert network.get_release(release_id).body == expected.body
     quota = network.call_api("GET", "/v1/me", token=token).json()["quota"][network.dataset]
     assert quota["charged"] == "0.6"
+
+
+def test_restore_keeps_the_quota_charge_of_a_dropped_site(gated_network, tmp_path):
+    network, gates = gated_network
+    statistics, token = [{"kind": "count", "rho": "0.6"}], create_analyst(network, "ada")
+
+    def change_roster(remaining_sites, added_sites, dropped_sites):
+        operator = get_operator(network)
+        operator.change_roster(network.dataset, added_sites, dropped_sites)
+
+        def is_roster_active():
+            for site in remaining_sites + added_sites:
+                approve_all(network.directory / site)
+            return not operator.get_dataset(network.dataset).proposed_roster
+
+        wait_until(is_roster_active)
+
+    with restore_coordinator_on_exit(network, tmp_path):
+        commit_without_last_site(network, gates, token, statistics=statistics)
+        change_roster(["site-01"], [], ["site-02", LAST_SITE])
+        gates[LAST_SITE].set()
+        change_roster(["site-01"], ["site-02"], [])  # Waits for the settlement.
+        assert network.request_release([{"kind": "count", "rho": "0.1"}]).status == 200
+    repair_command = ("cluster", "reconcile", network.directory, "--repair")
+    wait_until(lambda: run_command(*repair_command, check=False).returncode == 0)
+    change_roster(["site-02"], [], ["site-01"])
+    with network.create_client() as client:
+        token = client.replace_token("ada").token
+    response = network.request_release([{"kind": "count", "rho": "0.7"}], token=token)
+    assert (response.status, response.json().get("code")) == (409, "quota_exceeded")

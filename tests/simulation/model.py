@@ -90,6 +90,7 @@ class SiteModel:
         # By draw: the analysts of the commits that were sent before its first values left.
         self.possible_payers = defaultdict(set)
         self.unpublished_draws = set()  # Of the attempts that were aborted after a commit call.
+        self.settled_draws = set()  # A settlement charged their quota, possibly in a lost entry.
         self.recorded_draws = set()  # The coordinator's log charged them.
         self.recorded_draws_at_backup = set()  # Set by the coordinator's rollback.
         self.quota_draws = set()  # It charged an analyst's quota for them too.
@@ -580,7 +581,9 @@ class Model:
         for draw in sorted(draws):
             payers = site.possible_payers[draw]
             require(payers, f"P4: {name} reports a draw that it was never told to commit")
-            may_be_free = site.is_rolled_back or draw in site.unpublished_draws
+            # A conflicting abort names no payer, and can precede the settlement's.
+            has_payer = draw in site.settled_draws and not self.conflicted_numbers
+            may_be_free = site.is_rolled_back or (draw in site.unpublished_draws and not has_payer)
             is_payer = analyst in payers or (may_be_free and not analyst)
             require(is_payer, f"P4: {name} charges {analyst!r} for a draw of {sorted(payers)}")
         if analyst:
@@ -597,7 +600,9 @@ class Model:
             for item in self.attempts.values()
         )
         require(has_requested, f"P4: {analyst} pays for another analyst's commit at {site}")
-        self._charge_quota(analyst, site, draws - self.sites[site].recorded_draws)
+        new_draws = draws - self.sites[site].recorded_draws
+        self.sites[site].settled_draws |= new_draws
+        self._charge_quota(analyst, site, new_draws)
 
     def _charge_quota(self, analyst, site, draws):
         self._counters["deferred quota charged"] += bool(draws & self.sites[site].deferred_draws)

@@ -219,6 +219,8 @@ class Abort(Message, frozen=True, tag=3):
     floor: Number = 0
     # Up to this number, entries that the coordinator has lost may have published an attempt.
     last_uncertain_attempt: Number = 0
+    # By attempt number: the analyst whose quota pays if the site has committed it.
+    payers: dict[Number, Name] = msgspec.field(default_factory=dict)
 
 
 CallBody = Prepare | Commit | Abort

@@ -57,9 +57,11 @@ def _iterate_site_only_charges(
         stored_events = iterate_events(client.call_leader, last_sequence)
         return (decode_audit_event(encoded) for _, _, encoded in stored_events)
 
-    # These commits cost no quota before the rollback either.
-    unpublished = {
-        (it.release_id, it.attempt) for it in read_events() if it.kind == UNPUBLISHED_KIND
+    # Who paid quota for each unpublished commit before the rollback, or "" if nobody did.
+    payers = {
+        (it.release_id, it.attempt): it.analyst
+        for it in read_events()
+        if it.kind == UNPUBLISHED_KIND
     }
     for event in read_events():
         key, analyst = (event.dataset, event.attempt), event.analyst
@@ -71,7 +73,7 @@ def _iterate_site_only_charges(
             continue
         if event.kind == "commit":
             analyst, draws = votes.pop(key, ("", []))
-            analyst = "" if (event.release_id, event.attempt) in unpublished else analyst
+            analyst = payers.get((event.release_id, event.attempt), analyst)
         day_start_ms = max(0, event.time_ms - event.time_ms % MILLISECONDS_PER_DAY)
         origin = ReleaseOrigin(b"", 0, day_start_ms, analyst if charges_quotas else "")
         yield from ((draw, None if event.kind == "restore_charges" else origin) for draw in draws)

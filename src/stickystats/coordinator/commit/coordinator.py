@@ -517,7 +517,7 @@ class Coordinator:
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))
                 if site.unsettled_attempts:
-                    for abort in settlement.create_aborts(state, site):
+                    for abort in settlement.create_aborts(state, self.machine.archive, site):
                         driver.caller.send_once(abort, link)
         self._unacknowledged.clear()
         return output

@@ -62,7 +62,11 @@ def record_void_attempts(state: CoordinatorState, numbers: list[int]) -> None:
         site.void_attempts |= dict.fromkeys(n for n in numbers if n in site.unsettled_attempts)
 
 
-def create_aborts(state: CoordinatorState, site: Site) -> list[messages.Abort]:
+def _get_payer(archive: Archive, site: Site, number: int) -> str:
+    return site.unsettled_payers.get(number, archive.get_unsettled_attempt(number).payer)
+
+
+def create_aborts(state: CoordinatorState, archive: Archive, site: Site) -> list[messages.Abort]:
     """Return one call per dataset. An attempt stays in doubt while its successor is open."""
     undecided = {number for request in state.requests.values() for number in request.supersedes}
     numbers_by_dataset: dict[str, list[int]] = {}
@@ -74,6 +78,7 @@ def create_aborts(state: CoordinatorState, site: Site) -> list[messages.Abort]:
             tuple(numbers),
             {item: item not in site.void_attempts for item in numbers if item not in undecided},
             last_uncertain_attempt=get_last_uncertain_attempt(state),
+            payers={item: _get_payer(archive, site, item) for item in numbers},
         )
         for name, numbers in numbers_by_dataset.items()
     ]

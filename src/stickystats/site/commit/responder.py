@@ -272,10 +272,11 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
             is_new = False  # An `unpublished` event would prevent the recovery of its document.
         return is_decided or is_new
 
-    return [
-        AbortAttempt(time_ms, call.dataset, number, call.keeps_charge.get(number), call.floor)
-        for number in filter(needs_entry, call.attempts)
-    ]
+    def create_entry(number: int) -> AbortAttempt:
+        keeps_charge, payer = call.keeps_charge.get(number), call.payers.get(number, "")
+        return AbortAttempt(time_ms, call.dataset, number, keeps_charge, call.floor, payer)
+
+    return list(map(create_entry, filter(needs_entry, call.attempts)))
 
 
 def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:

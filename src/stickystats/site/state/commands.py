@@ -263,6 +263,7 @@ class CommitAttempt(AttemptEntry, frozen=True, tag=4):
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     keeps_charge: bool | None = None
     floor: int = 0
+    payer: str = ""  # From `Abort.payers`.
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt

@@ -278,9 +278,11 @@ class Ledger:
             and not attempt.is_unpublished
             and self._state.rules_version
         ):
-            # The charge stays. A repair of the coordinator reads this event, and charges no quota.
+            # The charge stays. A repair of the coordinator charges only the quota of `payer`.
             attempt.is_unpublished, detail = True, "the coordinator ended it after the commit"
-            self._append_outcome(UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail)
+            self._append_outcome(
+                UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail, entry.payer
+            )
         in_doubt_draws = self._state.datasets[entry.dataset].in_doubt_draws
         if entry.keeps_charge is not None and entry.attempt in in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, entry.keeps_charge)
@@ -485,8 +487,15 @@ class Ledger:
         return draws
 
     def _append_outcome(
-        self, kind: str, dataset_name: str, number: int, attempt: Attempt, cost: int, detail: str
+        self,
+        kind: str,
+        dataset_name: str,
+        number: int,
+        attempt: Attempt,
+        cost: int,
+        detail: str,
+        analyst: str = "",
     ) -> None:
         time_ms, amount = self._state.time_ms, format_amount(cost)
         fields = (kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
-        self._audit.append(AuditEvent(*fields, restricted_ids=attempt.restricted_ids))
+        self._audit.append(AuditEvent(*fields, analyst, restricted_ids=attempt.restricted_ids))
