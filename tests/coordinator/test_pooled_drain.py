@@ -5,7 +5,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS, PooledDrain
+from stickystats.coordinator.commit.pooled_drain import (
+    DRAIN_TIMEOUT_MS,
+    UNATTRIBUTED_TIMEOUT_MS,
+    PooledDrain,
+)
 from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.state.commands import ActivateRosters, ProposeRoster, RecordSiteEvent
 from stickystats.protocol import messages
@@ -99,6 +103,50 @@ def test_drain_waits_for_a_failed_site_that_stays(fault, is_proposal_repeated):
     coordinator.advance_time(4 * DRAIN_TIMEOUT_MS)
     assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id)
     assert coordinator.get_site_accounts() == coordinator.expected_accounts
+
+
+@pytest.mark.parametrize("is_proposal_repeated", [False, True])
+@pytest.mark.parametrize(
+    ("silent_site", "delay_ms"),
+    [
+        (None, 4 * DRAIN_TIMEOUT_MS),
+        (DROPPED_SITE, 4 * DRAIN_TIMEOUT_MS),
+        pytest.param(
+            None,
+            UNATTRIBUTED_TIMEOUT_MS + 2 * DRAIN_TIMEOUT_MS,
+            marks=pytest.mark.xfail(strict=True, reason="UNATTRIBUTED_TIMEOUT_MS ends the drain"),
+        ),
+    ],
+)
+def test_drain_waits_for_a_slow_assembly(silent_site, delay_ms, is_proposal_repeated):
+    coordinator, jobs = DroppingCoordinator(STAYING_SITE, is_proposal_repeated), []
+    assemblies = coordinator.application.driver.assemblies
+    start_job, assemblies._start_job = assemblies._start_job, jobs.append
+    coordinator.late_site = None
+    coordinator.advance_time(2000)
+    [job] = jobs
+    coordinator.advance_time(delay_ms, silent_site)
+    assert not coordinator.is_dropped
+    start_job(job)
+    coordinator.advance_time(2000, silent_site)
+    assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id)
+    assert coordinator.get_site_accounts() == coordinator.expected_accounts
+
+
+@pytest.mark.parametrize("invalid_answer", [messages.Committed(b"x"), messages.NotPrepared()])
+def test_invalid_commit_replies_do_not_prevent_a_drop(invalid_answer):
+    coordinator = DroppingCoordinator(DROPPED_SITE)
+    coordinator.late_site, driver = None, coordinator.application.driver
+    receive_answer = driver.receive_answer
+
+    def corrupt_answer(link, call_id, answer):
+        is_corrupted = link.name == DROPPED_SITE and isinstance(answer, messages.Committed)
+        receive_answer(link, call_id, invalid_answer if is_corrupted else answer)
+
+    driver.receive_answer = corrupt_answer
+    coordinator.advance_time(DRAIN_TIMEOUT_MS + 1000)  # Until the last approval is logged.
+    coordinator.advance_time(UNATTRIBUTED_TIMEOUT_MS + DRAIN_TIMEOUT_MS)
+    assert coordinator.is_dropped and coordinator.read_document(coordinator.release_id) is None
 
 
 def test_site_that_delays_a_drain_can_be_dropped_too():

@@ -6,7 +6,8 @@ publication, and the leader records no further votes. Any other entry that compl
 sets `Dataset.is_draining`, and the leader logs an `ActivateRosters` later.
 
 A site that is dropped must not prevent its drop, so a drain has a timeout. That does not run while
-the delay is due to a site that stays, since the new roster needs that site too.
+the delay is due to a site that stays, since the new roster needs that site too. While no site is
+late, as during an assembly, only a much longer timeout runs.
 
 An upgrade or a rollback can leave a committed attempt without logged votes. The drain waits for
 such an *unverified* attempt until a repeated prepare shows that no site has committed it.
@@ -26,6 +27,8 @@ from stickystats.protocol.messages import SiteEvent
 from stickystats.query.pooled import read_mechanism
 
 DRAIN_TIMEOUT_MS = 5000.0
+# While no site is late. A faulty site can answer every call at once, with an invalid reply.
+UNATTRIBUTED_TIMEOUT_MS = 300_000.0
 ACTIVATION_INTERVAL_MS = 1000.0  # Between proposals of `ActivateRosters`.
 
 _RequestIndex = dict[bytes, OrderedDict[int, Request]]  # By roster id, then attempt.
@@ -38,6 +41,7 @@ class _Drain:
     update_ms: float
     deadline_ms: float
     awaited_sites: frozenset[str] = frozenset()  # Those of `remaining_sites` that delay it.
+    unattributed_delay_ms: float = 0.0  # The total time in which no site was late.
 
     def is_expired(self, now_ms: float) -> bool:
         """The proposal was withdrawn, or the approving site has stopped repeating its event."""
@@ -142,11 +146,17 @@ class PooledDrain:
         requests = [it for it in oldest if it.dataset == dataset and self._loses_site(it, sites)]
         links = {link for request in requests for link in self._get_links(request)}
         down_sites = {link.name for link in links if not link.is_up(now_ms)}
-        late_sites = down_sites.union(*(self._get_unanswered_sites(it) or () for it in requests))
-        drain.awaited_sites = sites & late_sites
+        late_sites: set[str] = set()
+        for unanswered_sites in map(self._get_unanswered_sites, requests):
+            # An attempt starts only while all of its sites are up.
+            late_sites.update(down_sites if unanswered_sites is None else unanswered_sites)
+        drain.awaited_sites = sites & (late_sites | down_sites)
         if not sites.isdisjoint(down_sites):
             drain.deadline_ms = now_ms + DRAIN_TIMEOUT_MS
         elif drain.awaited_sites:
+            drain.deadline_ms += elapsed_ms
+        elif not late_sites and drain.unattributed_delay_ms < UNATTRIBUTED_TIMEOUT_MS:
+            drain.unattributed_delay_ms += elapsed_ms
             drain.deadline_ms += elapsed_ms
         return not requests or now_ms >= drain.deadline_ms
 
