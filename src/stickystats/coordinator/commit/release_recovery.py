@@ -9,6 +9,7 @@ that a site whose own rollback lost the values computes them again, and votes.
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import product
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
@@ -28,6 +29,7 @@ from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.protocol import recovery
 from stickystats.protocol.messages import Restriction
+from stickystats.protocol.roster import Roster
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism
@@ -38,7 +40,8 @@ from stickystats.query.statistic_codec import decode_without_filter
 WINDOW_RELEASE_COUNT = 4096
 WINDOW_BYTES = 8 << 20
 MAX_BATCH_VALUES = 100_000  # Of all sites. A batch ends with the release that reaches it.
-# Of site counts, and of schema versions. Each pair costs a request one more canonicalization.
+# Of guessed site counts, of earlier rosters' site counts, and of schema versions. Each pair of a
+# site count and a schema version costs a request one more canonicalization.
 MAX_POSSIBLE_CONTEXTS = 4
 REPEAT_TIMEOUT_MS = 300_000.0
 
@@ -86,6 +89,7 @@ class ReleaseRecovery:
         self._search_starts: dict[str, int] = {}  # By site: where the last window began there.
         self._failure_counts: Counter[str] = Counter()  # Of releases, by cause.
         self._open_commits: dict[int, recovery.AttemptEvent] = {}  # Of requests that are open here.
+        self._earlier_site_counts: dict[bytes, list[int]] = {}  # By roster id.
 
     def recover_releases(self) -> Task[None]:
         votes: dict[bytes, int] = {}  # The sequence of the latest one, by release id.
@@ -395,7 +399,9 @@ class ReleaseRecovery:
         max_count = len(dataset.totals)
         if max_count <= site_count or read_mechanism(lost.release.definitions[0]):
             return ()
-        counts = [*range(site_count, max_count)[:MAX_POSSIBLE_CONTEXTS], max_count]
+        # The archive lacks a lost roster under which no site has voted.
+        guessed_counts = [*range(site_count, max_count)[:MAX_POSSIBLE_CONTEXTS], max_count]
+        counts = sorted({*guessed_counts, *self._list_earlier_site_counts(record.roster_id)})
         newer_versions = {
             other_version
             for site in dataset.totals.keys() - record.sites
@@ -405,6 +411,24 @@ class ReleaseRecovery:
         }
         versions = [version, *sorted(newer_versions)][:MAX_POSSIBLE_CONTEXTS]
         return tuple(product(versions, counts))
+
+    @cached_property
+    def _used_rosters(self) -> list[Roster]:
+        """Newest first. `DatasetRecovery` has already added those that the site has voted under."""
+        return sorted(self._machine.archive.list_used_rosters(), key=lambda it: -it.version)
+
+    def _list_earlier_site_counts(self, roster_id: bytes) -> list[int]:
+        """Return the sizes of the latest rosters that drops can have reduced to `roster_id`."""
+        if roster_id not in self._earlier_site_counts:
+            roster = self._machine.archive.get_roster(roster_id)
+            counts = dict.fromkeys(
+                len(other.members)
+                for other in self._used_rosters
+                if other.lineage == roster.lineage and other.version <= roster.version
+                if set(other.site_names) > set(roster.site_names)
+            )
+            self._earlier_site_counts[roster_id] = list(counts)[:MAX_POSSIBLE_CONTEXTS]
+        return self._earlier_site_counts[roster_id]
 
     def _list_earlier_payers(self, lost: _LostRelease) -> tuple[tuple[str, bytes, str], ...]:
         payers, network = [], lost.network
