@@ -332,15 +332,16 @@ persons AS (
 
 SELECT person_id,
        CASE WHEN age <= 120 THEN age END AS age,
+       -- The concepts 8551 and 8552 mean unknown, as 0 does.
        CASE WHEN gender_id = 8532 THEN 'female'
             WHEN gender_id = 8507 THEN 'male'
-            WHEN gender_id <> 0 THEN 'other' END AS sex,
+            WHEN gender_id NOT IN (0, 8551) THEN 'other' END AS sex,
        CASE WHEN race_id = 8515 THEN 'asian'
             WHEN race_id = 8516 THEN 'black'
             WHEN race_id = 8657 THEN 'native'
             WHEN race_id = 8557 THEN 'pacific'
             WHEN race_id = 8527 THEN 'white'
-            WHEN race_id <> 0 THEN 'other' END AS race,
+            WHEN race_id NOT IN (0, 8552) THEN 'other' END AS race,
        CASE ethnicity_id WHEN 38003563 THEN 'hispanic'
                          WHEN 38003564 THEN 'non_hispanic' END AS ethnicity,
        COLUMNS('^(.+)_all$') AS '\1', COLUMNS('_(365d|recorded)$'),

@@ -68,6 +68,12 @@ def test_incomplete_export_is_refused(tmp_path, rows, expected):
         load_export(tmp_path, **rows)
 
 
+def test_unknown_sex_and_race_are_null(tmp_path):
+    select_persons = load_export(tmp_path, person=["1,2017,8551,8552,0", "2,2016,8521,8522,0"])
+    assert select_persons("sex IS NULL AND race IS NULL") == [1]
+    assert select_persons("sex = 'other' AND race = 'other'") == [2]
+
+
 def test_event_that_ends_before_its_start_lasts_one_day(tmp_path):
     rows = ["1,4,2018-05-01,1900-01-01", "2,4,2017-05-01,1900-01-01"]
     assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]

@@ -11,7 +11,7 @@ import pytest
 
 from stickystats.cluster import credentials
 from stickystats.cluster.authority import add_authority
-from stickystats.cluster.groups import read_authority
+from stickystats.cluster.groups import AUTHORITY_KEY_NAME, read_authority
 from stickystats.cluster.layout import init_cluster
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
@@ -149,3 +149,19 @@ def test_restore_replaces_a_damaged_certificate(tmp_path):
     (tmp_path / "site-01" / "admin.pem").write_text("damaged")
     credentials.replace_restored_certificates(tmp_path / "site-01", datetime.now(UTC), False)
     check_group(tmp_path / "site-01", 2)
+
+
+def test_read_error_does_not_discard_the_key_of_a_replaced_authority(tmp_path, monkeypatch):
+    init_network(directory := tmp_path / "coordinator", 1)
+    contents = {path: path.read_bytes() for path in directory.glob("authority.*")}
+    read_bytes = Path.read_bytes
+
+    def fail_key_read(path):
+        if path.name == AUTHORITY_KEY_NAME:
+            raise OSError(errno.EIO, "Input/output error", str(path))
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", fail_key_read)
+    with pytest.raises(OSError, match=AUTHORITY_KEY_NAME):
+        add_authority(directory)
+    assert len(contents) >= 2 and {path: read_bytes(path) for path in contents} == contents

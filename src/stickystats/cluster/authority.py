@@ -31,11 +31,11 @@ def add_authority(group_directory: Path) -> Path:
     """
     authority = create_authority(load_group_config(group_directory).group)
     path, key_path = group_directory / AUTHORITY_NAME, group_directory / AUTHORITY_KEY_NAME
-    write_private_file(path, authority.certificate + path.read_bytes())
     try:
         old_keys = [item.key for item in list_usable_authorities(group_directory)]
-    except OSError:
+    except FileNotFoundError:
         old_keys = []
+    write_private_file(path, authority.certificate + path.read_bytes())
     write_private_file(key_path, b"".join([authority.key, *old_keys]))
     return path
 
