@@ -8,8 +8,9 @@ from stickystats.coordinator.state.redirects import follow_analyst
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.test_inherited_releases import UpgradedLog
+from tests.coordinator.test_recovery import create_second_dataset
 from tests.coordinator.test_schemas import create_schema, extend_schema
-from tests.simulation.fixtures import ADMINISTRATOR
+from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES
 from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import DATASET, SITES, build_admit_command
 from tests.support.rollbacks import RestorableCoordinator
@@ -120,6 +121,63 @@ def test_roster_is_recovered_from_a_backup_of_old_disks(coordinator):
         pass
     recover_requests(coordinator)
     assert coordinator.dataset.roster_id == expected_roster_id
+
+
+def replace_all_sites(coordinator):
+    """Replace the roster of `SITES[0]` by one of the other sites, and publish a release on it."""
+    coordinator.change_roster(*SITES[1:])
+    assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[0]))
+
+
+def restore_current_state(coordinator):
+    with coordinator.roll_back_on_exit():
+        pass
+
+
+def get_roster_ids(coordinator):
+    return {name: item.roster_id for name, item in coordinator.machine.state.datasets.items()}
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("apply_change", [replace_all_sites, create_second_dataset])
+def test_disjoint_roster_is_recovered_from_a_backup_with_newer_views(
+    coordinator, is_restore, apply_change
+):
+    coordinator.change_roster(SITES[0])
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=not is_restore):
+        apply_change(coordinator)
+        expected_roster_ids = get_roster_ids(coordinator)
+    restore_current_state(coordinator)
+    for site in SITES:
+        recover_requests(coordinator, site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_roster_change_between_two_rollbacks_overrides_the_lost_roster(coordinator, is_restore):
+    coordinator.change_roster(SITES[0])
+    expected_roster_ids = get_roster_ids(coordinator)
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=not is_restore):
+        replace_all_sites(coordinator)
+    coordinator.change_roster(SITES[0])
+    restore_current_state(coordinator)
+    for site in SITES:
+        recover_requests(coordinator, site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both proposals have one roster id")
+def test_disjoint_roster_is_recovered_if_the_backup_has_its_withdrawal(coordinator):
+    coordinator.change_roster(SITES[0])
+    coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[1:]))
+    coordinator.approve_offers(SITES[1])
+    coordinator.change_roster(SITES[0])
+    with coordinator.roll_back_on_exit():
+        replace_all_sites(coordinator)
+        expected_roster_ids = get_roster_ids(coordinator)
+    for site in SITES:
+        coordinator.recover_history(site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
 
 
 def test_recovered_release_can_have_the_schema_of_a_dropped_site(coordinator):

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import resource
 import shutil
 from base64 import b64encode
 from contextlib import ExitStack
@@ -23,6 +24,7 @@ from stickystats.runtime.net.certificates import (
     list_fingerprints,
 )
 from stickystats.runtime.net.revocations import RevocationStore
+from stickystats.runtime.records.database import RecordDatabase
 from tests.support import ages
 from tests.support.file_faults import run_with_fault
 from tests.support.network import run_command, wait_until
@@ -105,6 +107,27 @@ def test_restores_on_several_machines_write_equal_checkpoints(network, tmp_path)
     restore_group(path, tmp_path / "first", network.client_config_path)
     restore_group(path, tmp_path / "second")
     assert read_checkpoint(tmp_path / "first") == read_checkpoint(tmp_path / "second")
+
+
+def test_coordinator_restore_fails_if_the_wal_checkpoint_fails(network, tmp_path, monkeypatch):
+    path, target = tmp_path / "backup", tmp_path / "restored"
+    backup.create_backup(network.directory / "coordinator", path, PASSPHRASE)
+    close_database = RecordDatabase.close
+
+    def close_with_write_errors(database):
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+        try:
+            close_database(database)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(RecordDatabase, "close", close_with_write_errors)
+        with pytest.raises(OSError, match="WAL checkpoint failed"):
+            restore_group(path, target)
+    assert not target.exists()
+    restore_group(path, target)
 
 
 def test_restore_replaces_and_revokes_the_certificates_of_the_backup(network, tmp_path):

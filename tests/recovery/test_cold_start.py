@@ -223,6 +223,34 @@ def test_rolled_back_ledger_never_replaces_a_backup(network, tmp_path):
     create_backup(site, tmp_path / "other", PASSPHRASE)
 
 
+@pytest.mark.parametrize("lost_item", ["the release", "the analyst"])
+def test_rolled_back_coordinator_never_replaces_a_newer_backup(network, tmp_path, lost_item):
+    coordinator = network.directory / "coordinator"
+    older_path, newer_path = tmp_path / "older", tmp_path / "newer"
+    create_backup(coordinator, older_path, PASSPHRASE)
+    roll_back_disks = copy_disks(network, "coordinator")
+    assert request_count(network).status == 200
+    if lost_item == "the analyst":
+        with network.create_client() as client:
+            client.create_analyst("ada")
+        processes.stop_cluster(network.directory / "site-01")
+        processes.stop_cluster(network.directory / "site-02")
+    create_backup(coordinator, newer_path, PASSPHRASE)
+    expected_content = newer_path.read_bytes()
+    roll_back_disks()
+    processes.start_cluster(coordinator)
+    if lost_item == "the release":
+        wait_for_lost_charges(network)
+    with pytest.raises(processes.ClusterError, match=f"earlier backup: it lacks {lost_item}"):
+        create_backup(coordinator, newer_path, PASSPHRASE)
+    with pytest.raises(processes.ClusterError, match="cannot be compared"):
+        create_backup(coordinator, newer_path, f"another {PASSPHRASE}")
+    assert newer_path.read_bytes() == expected_content
+    (empty_path := tmp_path / "empty").touch()
+    for path in (older_path, older_path, empty_path, tmp_path / "new"):
+        create_backup(coordinator, path, PASSPHRASE)
+
+
 @pytest.mark.parametrize("is_copied_late", [False, True])
 def test_second_rollback_keeps_a_change_to_the_stopped_site(network, tmp_path, is_copied_late):
     site = network.directory / "site-01"

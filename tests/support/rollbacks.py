@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.cold_start import record_cold_start
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.rollback import confirm_sites, record_rollback
 from stickystats.privacy.amounts import parse_cost
@@ -37,14 +38,16 @@ class RestorableCoordinator(HonestCoordinator):
         return outcome
 
     @contextmanager
-    def roll_back_on_exit(self, is_restore=True, silent_site=None):
-        """Without `is_restore` the disks are old, and nothing tells the coordinator so."""
+    def roll_back_on_exit(self, is_restore=True, silent_site=None, is_cold_start=False):
+        """Without `is_restore` the disks are old, which only `is_cold_start` makes it check."""
         encoded, records = self.application.serialize(), MemoryRecords(self.records)
         yield
         state = decode_state(encoded, CoordinatorState)
         if is_restore:
             record_rollback(state)
             confirm_sites(state, commands.ConfirmSites(()))
+        if is_cold_start:
+            record_cold_start(state, commands.RecordColdStart(b"cold start"))
         self.flush()
         self.records = records
         self._start_application(encode_state(state))

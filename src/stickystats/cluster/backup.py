@@ -19,8 +19,13 @@ import msgspec
 import uvloop
 
 from stickystats.cluster.authority import add_authority, keep_newest_authority
+from stickystats.cluster.backup_comparison import (
+    describe_lost_records,
+    describe_lost_state,
+    may_have_lost_entries,
+)
 from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
-from stickystats.cluster.encryption import DecryptingReader, EncryptingWriter
+from stickystats.cluster.encryption import MAGIC_PREFIX, DecryptingReader, EncryptingWriter
 from stickystats.cluster.groups import (
     AUTHORITY_KEY_NAME,
     create_missing_replica,
@@ -43,7 +48,9 @@ from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
+from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
@@ -120,6 +127,8 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             evict_cached_pages(written_path, syncs_first=True)
             _extract_files(written_path, passphrase, restored)
             _verify_files(restored, required_index, is_present(path))
+            if config.role == "coordinator" and is_present(path):
+                _check_replaced_backup(path, passphrase, restored)
             _renew_replicas(restored, description)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
@@ -273,19 +282,22 @@ def _create_work_directory(source: Node) -> Iterator[Path]:
     with lock_directory(directory.parent):
         shutil.rmtree(directory, ignore_errors=True)
         paths = [source.config.data_directory / name for name in DATABASE_NAMES]
-        required_bytes = (
-            sum(it.stat().st_size for it in paths if is_present(it)) + LOG_RESERVE_BYTES
-        )
-        if (free_bytes := shutil.disk_usage(directory.parent).free) < required_bytes:
-            raise ClusterError(
-                f"a backup needs {required_bytes >> 20} MiB in {directory.parent}, which has "
-                f"{free_bytes >> 20} MiB free"
-            )
+        size_bytes = sum(it.stat().st_size for it in paths if is_present(it))
+        _check_free_space(directory.parent, size_bytes)
         directory.mkdir(mode=0o700)
         try:
             yield directory
         finally:
             shutil.rmtree(directory)
+
+
+def _check_free_space(directory: Path, size_bytes: int) -> None:
+    required_bytes = size_bytes + LOG_RESERVE_BYTES
+    if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+        raise ClusterError(
+            f"a backup needs {required_bytes >> 20} MiB in {directory}, which has "
+            f"{free_bytes >> 20} MiB free"
+        )
 
 
 def _copy_database(source_path: Path, target_path: Path) -> None:
@@ -315,6 +327,43 @@ def _verify_files(directory: Path, required_index: int, replaces_backup: bool) -
                         "the ledger was rolled back, so it may not replace an earlier backup; "
                         "run `site restore` first, or name a new file"
                     )
+
+
+@contextmanager
+def _open_coordinator_ledger(directory: Path) -> Iterator[tuple[int, CoordinatorState, Overlay]]:
+    """Yield the log index, the state and the records of the extracted backup in `directory`."""
+    with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
+        if (checkpoint := database.open()) is None:
+            raise DamagedState("it has no checkpoint")
+        yield checkpoint.index, decode_state(checkpoint.state, CoordinatorState), Overlay(database)
+
+
+def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None:
+    """Raise if a rollback lost data that `path` has. `directory` has the extracted new backup."""
+    with _open_coordinator_ledger(directory) as (index, state, records):
+        if not may_have_lost_entries(state):
+            return
+        with open(path, "rb") as file:
+            if file.read(len(MAGIC_PREFIX)) != MAGIC_PREFIX:
+                return
+        _check_free_space(directory.parent, path.stat().st_size)
+        try:
+            _extract_files(path, passphrase, earlier_directory := directory.with_name("earlier"))
+            with _open_coordinator_ledger(earlier_directory) as earlier_ledger:
+                earlier_index, earlier_state, earlier_records = earlier_ledger
+                loss = next(describe_lost_state(earlier_state, state), None)
+                loss = loss or next(describe_lost_records(earlier_records, records), None)
+        except (ValueError, DamagedState, UnsupportedFormat) as error:
+            raise ValueError(
+                f"the ledger may have been rolled back, and cannot be compared with {path} "
+                f"({error}); move that file, or name a new file"
+            ) from error
+    if loss or earlier_index > index:
+        raise ValueError(
+            "the ledger was rolled back, so it may not replace an earlier backup: it lacks "
+            f"{loss or f'the log entry {earlier_index}'}, which {path} has; move that file and "
+            "keep it, or name a new file"
+        )
 
 
 def _extract_files(path: Path, passphrase: str, directory: Path) -> None:

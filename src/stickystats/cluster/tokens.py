@@ -16,7 +16,7 @@ from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.runtime.files import open_private_file
-from stickystats.runtime.records.database import RecordDatabase
+from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
 from stickystats.store.presence import is_present
 
 
@@ -52,6 +52,12 @@ def suspend_restored_tokens(data_directory: Path) -> CoordinatorState:
         state = decode_state(checkpoint.state, CoordinatorState)
         record_rollback(state)
         database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
+    # SQLite ignores a failed WAL checkpoint in `close`, and deletes the WAL only after a success.
+    if is_present(data_directory / f"{DATABASE_NAME}-wal"):
+        raise OSError(
+            f"cannot write {data_directory / DATABASE_NAME}: its WAL checkpoint failed; check the "
+            "disk and its free space, and repeat the restore"
+        )
     return state
 
 

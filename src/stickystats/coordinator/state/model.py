@@ -118,6 +118,8 @@ class Dataset(msgspec.Struct):
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
     is_draining: bool = False  # The proposed roster waits only for an `ActivateRosters`.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
+    # See `rollback.record_obsolete_rosters`. The operator's next roster change resets it to `None`.
+    obsolete_roster_ids: list[bytes] | None = None
 
     @property
     def accounts(self) -> dict[str, Account]:

@@ -354,6 +354,7 @@ class Registry:
         )
         dataset = Dataset(lineage, command.unit, [command.schema], roster_id)
         dataset.requested_lineage = b"" if lineage == command.lineage else command.lineage
+        dataset.obsolete_roster_ids = [] if self._state.rollback_id else None
         self._state.datasets[name] = dataset
 
     def _find_lost_lineage(self, name: str, unit: Unit) -> bytes | None:
@@ -387,6 +388,7 @@ class Registry:
         schemas.check_schema_size(self._state, command.schema)
         roster_id = self._archive.put_roster(Roster(name, command.lineage, 0, ()))
         dataset = Dataset(command.lineage, command.unit, [command.schema], roster_id)
+        dataset.obsolete_roster_ids = [] if existing is None else existing.obsolete_roster_ids
         self._state.datasets[name] = dataset
         if existing is None:
             return
@@ -447,6 +449,8 @@ class Registry:
             )
         )
         dataset.transitional_roster_ids = self._create_transitional_rosters(active, command.sites)
+        if not changes_only_keys:
+            dataset.obsolete_roster_ids = None
         rollback = self._state.rollback
         if rollback and not changes_only_keys and command.dataset not in rollback.changed_rosters:
             rollback.changed_rosters.append(command.dataset)

@@ -21,14 +21,28 @@ def record_reopened_attempts(state: CoordinatorState) -> None:
     state.reopened_attempts |= dict.fromkeys(filter(None, attempts))
 
 
+def record_obsolete_rosters(state: CoordinatorState) -> None:
+    """Record the rosters that the logged views approve, and that the operator does not propose.
+
+    After a rollback, the views also list the rosters of the lost entries. So a further rollback
+    keeps the first one's result, unless the operator has changed the dataset's roster since.
+    """
+    for name, dataset in state.datasets.items():
+        if dataset.obsolete_roster_ids is None:
+            views = [site.datasets[name] for site in state.sites.values() if name in site.datasets]
+            approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
+            obsolete_ids = approved_ids.difference([dataset.proposed_roster_id])
+            dataset.obsolete_roster_ids = sorted(obsolete_ids)
+
+
 def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
     record_reopened_attempts(state)
     state.rollback = Rollback(last_attempt=state.last_attempt)
-    views = [view for site in state.sites.values() for view in site.datasets.values()]
-    approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
-    proposed_ids = [dataset.proposed_roster_id for dataset in state.datasets.values()]
-    state.rollback.obsolete_roster_ids = sorted(approved_ids.difference(proposed_ids))
+    record_obsolete_rosters(state)
+    state.rollback.obsolete_roster_ids = sorted(
+        item for dataset in state.datasets.values() for item in dataset.obsolete_roster_ids or ()
+    )
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
@@ -95,6 +109,7 @@ def assign_rollback_id(state: CoordinatorState, nonce: bytes) -> None:
     state.rollback_id = hash_fields("rollback", state.rollback_id, nonce)
     state.last_unrecorded_attempt = state.last_attempt
     record_reopened_attempts(state)
+    record_obsolete_rosters(state)
     state.outdated_sites, state.repaired_sites = list(state.sites), []
     if (check := state.get_open_check()) is not None:
         check.has_rollback_id = True
