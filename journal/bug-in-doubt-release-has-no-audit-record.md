@@ -9,6 +9,16 @@ a later restore of the coordinator, `reconcile --repair` exited 0 without recove
 **Cause.** The history lists an open attempt without its origin, so the site kept only its draws. When the floor passed
 the attempt, the site logged a bare `restore_charges`. A repair takes a missing commit as proof of no publication.
 
-**Open.** A second `site restore` after the publication adds the record.
+**Fix.** An open attempt has its origin, and the site keeps that while the attempt is in doubt. If the floor passes the
+attempt, the site logs the release as it does a finished one in a restore. An abort or a successor discards the origin.
+Entries of earlier versions have no origin there, so they replay as before.
+
+**Rejected.** Repeating the commit when the site reconnects. The release can also be published while the steward reads
+the restore's plan, and the repeated vote needs rows that the site may have lost.
+
+**Limit.** The record appears only when the floor passes the attempt, which an older open attempt delays. A repair
+before that still omits the release, and a later one recovers it.
+
+**Cost.** One field in the site's state, and one in `AbortAttempt`.
 
 **Test.** `tests/coordinator/test_in_doubt_releases.py`.

@@ -7,6 +7,7 @@ from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol import messages
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
+from tests.simulation.direct import COORDINATOR_PEER
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.site.test_site_restore import list_audit_records
 from tests.support.rollbacks import RestorableCoordinator
@@ -62,7 +63,6 @@ def coordinator(request):
     return coordinator
 
 
-@pytest.mark.xfail(strict=True, reason="a site restores an open attempt without its release id")
 @pytest.mark.parametrize("is_vote_in_backup", [False, True])
 def test_repair_recovers_the_published_release(is_vote_in_backup):
     coordinator = CommittingCoordinator()
@@ -75,7 +75,6 @@ def test_repair_recovers_the_published_release(is_vote_in_backup):
     assert coordinator.site.get_account() == ("0.1", "0")
 
 
-@pytest.mark.xfail(strict=True, reason="a site restores an open attempt without its release id")
 @pytest.mark.parametrize("is_published_during_restore", [False, True])
 def test_published_release_has_one_audit_record(coordinator, is_published_during_restore):
     client = DirectStewardClient(coordinator, coordinator.site, None)
@@ -89,6 +88,18 @@ def test_published_release_has_one_audit_record(coordinator, is_published_during
     assert list_audit_records(coordinator.site, "abort") == []
     assert coordinator.site.get_account() == ("0.1", "0")
     assert restore_site(coordinator, coordinator.site) == []
+
+
+def test_floor_of_a_prepare_records_the_release_after_a_restart(coordinator):
+    restore_site(coordinator, coordinator.site)
+    coordinator.site.restart()
+    coordinator.site.application.set_connected(COORDINATOR_PEER, True)
+    coordinator.site.application._responder.abort_closed_attempts = lambda floors: None
+    coordinator.publish_release()
+    assert coordinator.site.dataset.in_doubt_draws
+    coordinator.request_release(SECOND)
+    assert coordinator.list_release_records() == [(ADMINISTRATOR, "study 7", "0.1")]
+    assert coordinator.site.get_account() == ("0.2", "0")
 
 
 def test_second_restore_leaves_one_audit_record(coordinator):

@@ -368,9 +368,9 @@ class ChargedStatistics(Message, frozen=True):
     snapshot: Name
     definitions: tuple[bytes, ...]
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
-    origin: ReleaseOrigin | None = None  # In the section "catalogue", and in reported commits.
+    origin: ReleaseOrigin | None = None  # In the history, and in reported commits.
     restricted_ids: RestrictedIds = ()
-    roster_id: bytes = b""  # In the section "catalogue".
+    roster_id: bytes = b""  # In the history, with `origin`.
 
 
 class UsedNetwork(Message, frozen=True):

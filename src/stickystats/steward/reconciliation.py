@@ -164,7 +164,9 @@ class Comparison:
         for page in self._read_pages("open", 0):
             for entry in page.charges:
                 draws = list(self._derive_draws(entry, "open"))
-                open_attempts[entry.attempt] = _create_charges(entry, draws)
+                open_attempts[entry.attempt] = replace(
+                    _create_charges(entry, draws), origin=entry.origin, roster_id=entry.roster_id
+                )
                 yield from draws
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor

@@ -7,6 +7,7 @@ from itertools import pairwise
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.state.commands import RecordSiteCharges
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.schemas import find_schema_content, list_approved_digests
 from stickystats.protocol.messages import (
     ChargedStatistics,
@@ -16,6 +17,7 @@ from stickystats.protocol.messages import (
     HistoryQuery,
     NumberRanges,
     Position,
+    ReleaseOrigin,
     SchemaPart,
     SchemaRange,
     encode,
@@ -164,4 +166,14 @@ def _iterate_open_attempts(
         if snapshot is not None and (request is None or driver.may_be_committed(request, site)):
             fields = (dataset, snapshot, record.definitions, number)
             ids = get_restricted_ids(record.restrictions, site)
-            yield number + 1, ChargedStatistics(*fields, restricted_ids=ids)
+            origin, roster_id = None, b""
+            if request and number in request.vote_signatures and not driver.is_aborted(request):
+                # It can be published from a reply that the site sent before its rollback.
+                origin, roster_id = _create_origin(request, site), network.record.roster_id
+            yield number + 1, ChargedStatistics(*fields, origin, ids, roster_id)
+
+
+def _create_origin(request: Request, site: str) -> ReleaseOrigin:
+    time_ms = request.site_times_ms.get(site, request.vote_time_ms)
+    purpose = request.requesters[0].purpose
+    return ReleaseOrigin(request.release_id, request.attempt, time_ms, request.analyst, purpose)

@@ -50,6 +50,7 @@ class _PendingCall:
     job_count: int = 0
     is_proposed: bool = False
     is_repeat: bool = False  # As in `PrepareAttempt`.
+    is_below_floor: bool = False  # As in `AbortAttempt`.
 
 
 class Responder:
@@ -110,7 +111,7 @@ class Responder:
             keeps_charge = dict.fromkeys(numbers[: messages.MAX_BATCH_ATTEMPTS], True)
             if keeps_charge and (call_id := b"floor of " + name.encode()) not in self._calls:
                 body = Abort(name, tuple(keeps_charge), keeps_charge)
-                self._start_call(_PendingCall(call_id, body, {}))
+                self._start_call(_PendingCall(call_id, body, {}, is_below_floor=True))
 
     def start_repeat(self, body: Prepare) -> bool:
         """Compute the draws of the one restored release in `body`, and log the vote on it.
@@ -179,7 +180,8 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            pending.steps += _plan_abort(dataset, body, time_ms)
+            entries = _plan_abort(dataset, body, time_ms)
+            pending.steps += [replace(it, is_below_floor=pending.is_below_floor) for it in entries]
         self._log_call(pending)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:

@@ -264,6 +264,7 @@ class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     keeps_charge: bool | None = None
     floor: int = 0
     payer: str = ""  # From `Abort.payers`.
+    is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt

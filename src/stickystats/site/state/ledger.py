@@ -11,7 +11,7 @@ import msgspec
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import ABORTED, Refusal, encode
+from stickystats.protocol.messages import ABORTED, Refusal, ReleaseOrigin, encode
 from stickystats.protocol.packing import unpack_values
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state import spending
@@ -34,7 +34,7 @@ from stickystats.site.state.policy import (
     check_policy,
     check_pooled_output,
 )
-from stickystats.site.state.rosters import read_roster
+from stickystats.site.state.rosters import find_roster, read_roster
 from stickystats.site.state.transitions import (
     ATTEMPT_TRANSITIONS,
     DRAW_TRANSITIONS,
@@ -45,6 +45,10 @@ from stickystats.site.state.transitions import (
 
 DRAW_PREFIX = b"d"
 VALUES_PREFIX = b"v"
+# By release id: its roster and those pinned at its restore, or else `REPEATED_RELEASE_MARKER`.
+RESTORED_RELEASE_PREFIX = b"l"
+REPEATED_RELEASE_MARKER = b"2"
+RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
 ABORTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted")
 
 
@@ -270,12 +274,15 @@ class Ledger:
             self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
 
     def abort(self, entry: AbortAttempt) -> None:
+        if entry.is_below_floor:
+            self._restore_closed_release(self._state.datasets[entry.dataset], entry.attempt)
         self._abort(entry.dataset, entry.attempt, "")
         attempt = self._state.datasets[entry.dataset].attempts.get(entry.attempt)
         if (
             attempt
             and attempt.state == "committed"
             and not attempt.is_unpublished
+            and not entry.is_below_floor
             and self._state.rules_version
         ):
             # The charge stays. A repair of the coordinator charges only the quota of `payer`.
@@ -294,6 +301,34 @@ class Ledger:
         """Mark a draw as charged on `day`, whatever the total. Return the amount that this adds."""
         draw = self._restore_draw(dataset_name, draw_id, snapshot, cost, day)
         return self._charge_draws(self._state.datasets[dataset_name], [(draw_id, draw)])
+
+    def restore_release(self, dataset: Dataset, command: RestoreCharges) -> None:
+        """Charge the draws of `command`, and log its release once."""
+        name, snapshot, now_ms = command.dataset, command.snapshot, self._state.time_ms
+        origin = command.origin or ReleaseOrigin(b"")
+        time_ms = min(origin.time_ms or now_ms, now_ms)
+        key = RESTORED_RELEASE_PREFIX + origin.release_id
+        needs_event = bool(origin.release_id) and self._records.get(key) is None
+        attempt = dataset.attempts.get(origin.attempt) if needs_event else None
+        if attempt and attempt.release_id == origin.release_id and attempt.state != "aborted":
+            self.commit(dataset, CommitAttempt(now_ms, name, origin.attempt))
+            needs_event = False
+        cost, day = 0, (origin.time_ms or now_ms) // MILLISECONDS_PER_DAY
+        for draw_id, draw_cost in command.list_draw_costs(dataset.lineage):
+            cost += self.restore_charge(name, draw_id, snapshot, draw_cost, day)
+        statistics = (snapshot, command.definitions, command.restricted_ids)
+        if needs_event:
+            roster = find_roster(self._records, command.roster_id)
+            own_version = {command.roster_id: roster.version} if roster else {}
+            self._records.put(key, encode(dataset.roster_versions | own_version))
+            header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
+            request = (origin.analyst, origin.purpose, *statistics)
+            self._audit.append(
+                AuditEvent(*header, origin.release_id, format_amount(cost), *request)
+            )
+        elif cost or command.origin is None:
+            detail = f"{dataset.unit}={format_amount(cost)}"
+            self._audit.append_steward_event("restore_charges", name, detail, *statistics)
 
     def restore_open_attempts(self, attempts: dict[int, RestoreCharges]) -> None:
         """Make `attempts` the only ones in doubt, and reserve their draws, whatever the total."""
@@ -320,6 +355,8 @@ class Ledger:
             self._records.put(DRAW_PREFIX + draw_id, encode(draw))
         self._hold_draws(costs)
         dataset.in_doubt_draws[number] = tuple(costs)
+        if attempt.origin is not None and attempt.origin.attempt == number:
+            dataset.in_doubt_releases[number] = encode(attempt)
         vote = dataset.attempts.get(number)
         if self._state.rules_version and vote and vote.refusal and vote.refusal != ABORTED_REFUSAL:
             # A delayed prepare can reach the site before it notices the rollback.
@@ -347,8 +384,14 @@ class Ledger:
         else:
             dataset.in_doubt_draws[entry.attempt] = dataset.in_doubt_draws.pop(predecessor)
 
+    def _restore_closed_release(self, dataset: Dataset, number: int) -> None:
+        """Log the release of an attempt in doubt that closed without a call to this site."""
+        if encoded := dataset.in_doubt_releases.pop(number, None):
+            self.restore_release(dataset, msgspec.msgpack.decode(encoded, type=RestoreCharges))
+
     def _resolve_doubt(self, dataset_name: str, number: int, keeps_charge: bool) -> None:
         dataset = self._state.datasets[dataset_name]
+        dataset.in_doubt_releases.pop(number, None)
         draws = self._release_draws(dataset.in_doubt_draws.pop(number))
         charged = self._charge_draws(dataset, draws) if keeps_charge else 0
         if not keeps_charge:
@@ -378,6 +421,7 @@ class Ledger:
 
     def _abort(self, dataset_name: str, number: int, detail: str) -> None:
         dataset = self._state.datasets[dataset_name]
+        dataset.in_doubt_releases.pop(number, None)
         is_tombstone = number not in dataset.attempts
         if (attempt := _advance_attempt(dataset, number, "abort")) is None:
             return
@@ -416,6 +460,8 @@ class Ledger:
             return [number for number in numbers if number < floor]
 
         # A refusal would have asked this site, so an attempt that closed without it was published.
+        for number in list_closed_numbers(dataset.in_doubt_releases):
+            self._restore_closed_release(dataset, number)
         for number in list_closed_numbers(dataset.in_doubt_draws):
             self._resolve_doubt(dataset_name, number, keeps_charge=True)
         for number in list_closed_numbers(dataset.in_doubt_refusals):

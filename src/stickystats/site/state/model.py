@@ -108,6 +108,8 @@ class Dataset(msgspec.Struct):
     total_excess: int = 0  # What `lower_total` could not subtract yet. Each refund goes to it.
     coordinator_day: int = 0  # Of the latest `PrepareAttempt`.
     published_ms: int = 0  # Of the latest publication. It ascends even if the clock steps back.
+    # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
+    in_doubt_releases: dict[int, bytes] = {}
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""

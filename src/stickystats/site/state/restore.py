@@ -8,20 +8,13 @@ from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import DatasetView, Policy, ReleaseOrigin, SnapshotView, encode
-from stickystats.protocol.times import MILLISECONDS_PER_DAY
+from stickystats.protocol.messages import DatasetView, Policy, SnapshotView
 from stickystats.site.state import commands
 from stickystats.site.state.audit import LOST_TIME_KIND, AuditEvent, AuditTrail
-from stickystats.site.state.ledger import Ledger
+from stickystats.site.state.ledger import REPEATED_RELEASE_MARKER, RESTORED_RELEASE_PREFIX, Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
 from stickystats.site.state.proofs import Proofs
-from stickystats.site.state.rosters import find_roster
-
-# By release id: its roster and those pinned at its restore, or else `REPEATED_RELEASE_MARKER`.
-RESTORED_RELEASE_PREFIX = b"l"
-REPEATED_RELEASE_MARKER = b"2"
-RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
 
 
 class MergedSnapshots(NamedTuple):
@@ -146,7 +139,7 @@ class Restoration:
         for release in releases:
             self._check_charges(release)
         for release in releases:
-            self._restore_charges(self._state.datasets[release.dataset], release)
+            self._ledger.restore_release(self._state.datasets[release.dataset], release)
         self._state.event_number = self._state.sequence
 
     def is_release_repeated(self, release_id: bytes) -> bool:
@@ -227,33 +220,6 @@ class Restoration:
     def _check_charges(self, command: commands.RestoreCharges) -> None:
         for _, cost in command.list_draw_costs(self._state.get_dataset(command.dataset).lineage):
             parse_amount(cost)
-
-    def _restore_charges(self, dataset: Dataset, command: commands.RestoreCharges) -> None:
-        name, snapshot, now_ms = command.dataset, command.snapshot, self._state.time_ms
-        origin = command.origin or ReleaseOrigin(b"")
-        time_ms = min(origin.time_ms or now_ms, now_ms)
-        key = RESTORED_RELEASE_PREFIX + origin.release_id
-        needs_event = bool(origin.release_id) and self._records.get(key) is None
-        attempt = dataset.attempts.get(origin.attempt) if needs_event else None
-        if attempt and attempt.release_id == origin.release_id and attempt.state != "aborted":
-            self._ledger.commit(dataset, commands.CommitAttempt(now_ms, name, origin.attempt))
-            needs_event = False
-        cost, day = 0, (origin.time_ms or now_ms) // MILLISECONDS_PER_DAY
-        for draw_id, draw_cost in command.list_draw_costs(dataset.lineage):
-            cost += self._ledger.restore_charge(name, draw_id, snapshot, draw_cost, day)
-        statistics = (snapshot, command.definitions, command.restricted_ids)
-        if needs_event:
-            roster = find_roster(self._records, command.roster_id)
-            own_version = {command.roster_id: roster.version} if roster else {}
-            self._records.put(key, encode(dataset.roster_versions | own_version))
-            header = ("restore_release", time_ms, name, RESTORED_RELEASE_DETAIL, origin.attempt)
-            request = (origin.analyst, origin.purpose, *statistics)
-            self._audit.append(
-                AuditEvent(*header, origin.release_id, format_amount(cost), *request)
-            )
-        elif cost or command.origin is None:
-            detail = f"{dataset.unit}={format_amount(cost)}"
-            self._audit.append_steward_event("restore_charges", name, detail, *statistics)
 
     def _restore_total(self, name: str, view: DatasetView) -> None:
         """The lower total wins, so the coordinator's copy never adds to the remaining budget."""
