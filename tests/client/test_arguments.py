@@ -172,6 +172,12 @@ def test_float32_edges_outside_a_decimal_range_are_unchanged(edges):
     assert axis["edges"] == edges
 
 
+def test_float32_range_with_seven_digits_stays_ascending():
+    edges = np.arange(50_000, 50_000.2, 0.01, dtype="float32")
+    (axis,) = encode_statistic(Histogram(Edges("cost", edges)))["by"]
+    assert axis["edges"] == sorted(set(axis["edges"]))
+
+
 def test_literal_edges_are_unchanged():
     edges = [-1e18, 0.25, 1.00000000001, 123456789012.5, 2**60 + 1]
     assert encode_statistic(Histogram(Edges("size", edges)))["by"][0]["edges"] == edges

@@ -4,7 +4,7 @@ import pytest
 
 from stickystats.coordinator.commit.driver import MAX_SHARED_DRAW_RETRIES, RETRY_DELAY_MS
 from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Votes
+from stickystats.protocol.messages import Refusal, Votes
 from tests.coordinator.test_first_payers import get_quota_charges
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import PROBE_QUERIES, create_admit_command
@@ -49,6 +49,14 @@ def test_repair_keeps_the_payer_of_a_draw_whose_first_assembly_was_slow(coordina
     assert get_quota_charges(coordinator) == expected_charges
 
 
+def test_waiting_release_resumes_when_the_other_is_published(coordinator):
+    finish_assembly = commit_without_publication(coordinator, "ada", SHARED, OTHER)
+    release_id = start_release(coordinator, "bob", SHARED)
+    finish_assembly()
+    coordinator.exchange_messages(1)
+    assert coordinator.read_document(release_id)
+
+
 def test_new_leader_first_publishes_the_release_whose_votes_are_logged(coordinator, monkeypatch):
     commit_without_publication(coordinator, "ada", SHARED, OTHER)
     coordinator.restart()
@@ -78,6 +86,24 @@ def test_stalled_release_delays_another_for_a_bounded_number_of_rounds(coordinat
         assert not coordinator.read_document(release_id)
         coordinator.exchange_messages(RETRY_DELAY_MS)
     assert coordinator.read_document(release_id)
+
+
+def test_release_does_not_wait_for_an_attempt_that_only_passed_screening(coordinator, monkeypatch):
+    coordinator.submit(create_admit_command("ada", [LATER]))
+    number, driver = coordinator.machine.state.last_attempt, coordinator.application.driver
+    coordinator.answer_call(SITE_NAMES[0], number, Votes({number: Refusal("data_drift", "")}))
+    coordinator.settle_messages()
+    receive_answer, slow_number = driver.receive_answer, number + 1
+
+    def omit_slow_vote(link, call_id, answer):
+        call_round = driver.caller.rounds.get(call_id)
+        if call_round and (link.name, *call_round.body.attempts) != (SITE_NAMES[2], slow_number):
+            receive_answer(link, call_id, answer)
+
+    monkeypatch.setattr(driver, "receive_answer", omit_slow_vote)
+    slow_release_id = start_release(coordinator, "ada", SHARED, OTHER)
+    assert coordinator.read_document(start_release(coordinator, "bob", SHARED))
+    assert not coordinator.read_document(slow_release_id)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication reads no audit trail")

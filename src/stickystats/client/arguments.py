@@ -21,10 +21,12 @@ def _round_float32_range(array: Any, values: list[float]) -> list[float]:
         return values
     start, second = (Fraction(str(value)) for value in values[:2])
     exact_values = [float(start + index * (second - start)) for index in range(len(values))]
-    return [
+    rounded = [
         exact if exact == float(f"{exact:.{_FLOAT32_DIGITS}g}") else value
         for exact, value in zip(exact_values, values, strict=True)
     ]
+    # The error of an uncorrected item can exceed the step to a corrected one.
+    return values if values[0] < values[1] and rounded != sorted(set(rounded)) else rounded
 
 
 def convert_argument(name: str, value: Any) -> Any:

@@ -85,6 +85,8 @@ class Driver:
         self._recording_batches: dict[bytes, list[Attempt]] = {}  # By the prepare's call id.
         self._retries: list[Attempt] = []
         self._retry_ms = math.inf
+        self._waiters: dict[int, set[Attempt]] = {}  # By the attempt that pays their shared draw.
+        self._resumable_attempts: set[Attempt] = set()  # Waiters whose paying attempt has ended.
         self._may_activate = False
         self._proposed_sweep_count = machine.sweep_entry_count
         self._was_superseding = False
@@ -114,6 +116,7 @@ class Driver:
         self._backlog.remove(request)
         self._pooled_drain.remove_request(request)
         self._shared_draws.remove_request(request)
+        self._resumable_attempts.update(self._waiters.pop(request.attempt, ()))
         self._schedulers[request.dataset].remove(request)
         self._may_activate = True
         if (attempt := self._active.pop(request.attempt, None)) is None:
@@ -203,6 +206,8 @@ class Driver:
         for batcher in self._batchers:
             if self.now_ms >= batcher.get_deadline_ms():
                 self._start_batches(batcher)
+        if self._resumable_attempts:
+            self._resume_waiters()
         if self.now_ms >= self._retry_ms:
             retries, self._retries, self._retry_ms = self._retries, [], math.inf
             for batch in self._group_attempts(retries):
@@ -325,6 +330,14 @@ class Driver:
         for batch in self._group_attempts(attempts):
             self._start_phase(batch)
 
+    def _resume_waiters(self) -> None:
+        """Repeat the prepares of `_resumable_attempts` before `RETRY_DELAY_MS` has passed."""
+        resumable, self._resumable_attempts = self._resumable_attempts, set()
+        attempts = [attempt for attempt in self._retries if attempt in resumable]
+        self._retries = [attempt for attempt in self._retries if attempt not in resumable]
+        for batch in self._group_attempts(attempts):
+            self._start_phase(batch)
+
     def _group_attempts(self, attempts: list[Attempt]) -> list[list[Attempt]]:
         """Return the fewest batches in which the open attempts can share their next call."""
         groups: dict[object, list[Attempt]] = defaultdict(list)
@@ -425,8 +438,11 @@ class Driver:
             self._pooled_drain.remove_unverified_request(request)
         if self.is_held_for_drop(request):
             return "postponed"
+        if attempt.phase == "screening":
+            return event  # The other sites have yet to scan and vote.
         may_retry = attempt.shared_draw_retry_count < MAX_SHARED_DRAW_RETRIES
-        if may_retry and self._shared_draws.has_other_payer(request):
+        if may_retry and (number := self._shared_draws.find_paying_attempt(request)):
+            self._waiters.setdefault(number, set()).add(attempt)
             attempt.shared_draw_retry_count += 1
             return "postponed"
         self._shared_draws.add_request(request)

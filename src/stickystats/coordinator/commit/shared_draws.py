@@ -36,12 +36,14 @@ class SharedDraws:
                 if not self._requests[key]:
                     del self._requests[key]
 
-    def has_other_payer(self, request: Request) -> bool:
-        """Return whether another analyst's indexed attempt may pay for a draw of `request`."""
-        return request.attempt not in self._numbers and any(
-            other.analyst != request.analyst and self._ledger.is_uncharged(other, drawn_id)
+    def find_paying_attempt(self, request: Request) -> int:
+        """Return another analyst's indexed attempt that may pay for a draw of `request`, or 0."""
+        numbers = (
+            other.attempt
             for dataset, drawn_id in _list_keys(request)
             if (others := self._requests.get((dataset, drawn_id)))
             and self._ledger.is_uncharged(request, drawn_id)
             for other in others.values()
+            if other.analyst != request.analyst and self._ledger.is_uncharged(other, drawn_id)
         )
+        return 0 if request.attempt in self._numbers else next(numbers, 0)
