@@ -51,11 +51,13 @@ CREATE MACRO parse_required_date(x, column_name) AS coalesce(
           || 'fill it in, or remove the row'));
 
 -- 31-DEC-99 is the last day of 1999, or an open end in 2099 or 9999.
+CREATE MACRO is_end_in_1999() AS false;
 CREATE MACRO check_open_end(end_date, x) AS CASE
-    WHEN end_date <> DATE '1999-12-31' THEN end_date
+    WHEN is_end_in_1999() OR end_date <> DATE '1999-12-31' THEN end_date
     WHEN parse_date(x, '2000-01-01', '2099-12-31') = DATE '1999-12-31' THEN DATE '1999-12-31'
     ELSE error('the end date ' || x || ' has a two-digit year, and can mean 1999 or an open end; '
-               || 'export dates with four-digit years') END;
+               || 'export dates with four-digit years, or if it means 1999, '
+               || 'set is_end_in_1999 to true in persons.sql') END;
 
 -- An end date before the start is null, unless its century can be wrong, as that of 31-DEC-99 can.
 CREATE MACRO parse_end_date(first_day, last_day, start_column) AS CASE

@@ -222,6 +222,14 @@ def test_possible_open_end_after_a_start_before_2000_is_refused(tmp_path, table,
         load_export(tmp_path, **{table: [f"{prefix},01-JAN-95,31-DEC-99"]})
 
 
+def test_declared_end_in_1999_loads(tmp_path, monkeypatch):
+    sql = (RECIPE_DIRECTORY / "persons.sql").read_text()
+    (tmp_path / "persons.sql").write_text(sql.replace("1999() AS false", "1999() AS true"))
+    monkeypatch.setitem(globals(), "RECIPE_DIRECTORY", tmp_path)
+    select_persons = load_export(tmp_path, drug_era=["1,4,28-DEC-99,31-DEC-99"])
+    assert select_persons("has_code(drugs, '4') AND NOT has_code(drugs_365d, '4')") == [1]
+
+
 def test_unambiguous_end_in_1999_loads(tmp_path):
     eras = ["1,4,01-JAN-95,31-DEC-1999", "2,4,01-JAN-95,30-DEC-99"]
     periods = [it.replace(",4,", ",") for it in eras]

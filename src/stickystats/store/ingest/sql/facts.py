@@ -129,6 +129,14 @@ class InputFacts:
         ).fetchall()
         return rows[0] if rows else None
 
+    def is_unique_key(self, key: InputColumn, column: InputColumn) -> bool:
+        """Return whether each value of `key` has one row, and thus one text of `column`."""
+        view = self._views[key.view]
+        if pa.types.is_nested(view.types[key.name]) or not is_text_type(view.types[column.name]):
+            return False
+        query = f"SELECT count(DISTINCT {quote_identifier(key.name)}) = count(*) FROM {view.scan}"
+        return bool(self._cursor.execute(query).fetchall()[0][0])
+
     def has_nulls(self, column: InputColumn) -> bool:
         query = f"FROM ({self._select_nullable_values(column)}) WHERE value IS NULL LIMIT 1"
         return bool(self._cursor.execute(query).fetchall())

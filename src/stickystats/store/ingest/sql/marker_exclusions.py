@@ -13,6 +13,7 @@ from stickystats.store.ingest.sql.origins import (
     get_constant,
     get_filter,
     get_function_name,
+    get_type,
     is_null_constant,
     iterate_operands,
     list_constants,
@@ -23,6 +24,7 @@ from stickystats.store.ingest.sql.text_uses import Columns, PlanTracer
 
 Exclusions = frozenset[tuple[int, str]]  # An input's index, and a marker in lower case.
 
+_NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _ANY_INDEX = -1  # Below a lateral function, references have no index.
 LIST_SEARCH = re.compile(r"(list_|array_)?(contains|has)")
 # The tests of a text against an equal constant, by their result.
@@ -34,7 +36,9 @@ _TESTS_BY_RESULT = {
     False: re.compile(r"COMPARE_(NOTEQUAL|NOT_IN|DISTINCT_FROM|(LESS|GREATER)THAN)|!~~\*?"),
 }
 _NULL_TESTS_BY_RESULT = {True: "OPERATOR_IS_NOT_NULL", False: "OPERATOR_IS_NULL"}
-_MARKER_PRESERVING_FUNCTION = re.compile(r"[lr]?trim|lower|upper|[lu]case|left|replace")
+_MARKER_PRESERVING_FUNCTION = re.compile(
+    r"[lr]?trim|lower|upper|[lu]case|left|(regexp_)?replace|substr(ing)?|strip_accents"
+)
 
 
 class ExclusionTracer(PlanTracer):
@@ -100,9 +104,7 @@ class ExclusionTracer(PlanTracer):
             matched |= _find_markers_with_result(condition, True)
             self._add_exclusions(node["else_expr"], matched)
         for condition in (it["when_expr"] for it in node.get("case_checks", ())):
-            operands = list(iterate_operands(condition))
-            is_empty_test = condition["type"] == "COMPARE_EQUAL" and get_constant(operands[1]) == ""
-            if is_empty_test or condition["type"] == "OPERATOR_IS_NULL":
+            if _is_missing_value_test(condition):
                 self._add_exclusions(condition, matched)  # A later branch gets the marker.
         exclusions = self._get_exclusions(node).union(
             _find_markers_with_result(node, True),
@@ -177,11 +179,24 @@ def _find_markers_with_result(condition: Node, result: bool) -> Exclusions:
 
 
 def _find_nulled_markers(node: Node) -> Exclusions:
-    """Return the markers for which `node`, a possibly nested `nullif`, is NULL."""
+    """Return the markers for which `node`, a `try_cast` or a nested `nullif`, is NULL."""
+    if node["type"] == "OPERATOR_CAST" and _NUMERIC_TYPE.search(get_type(node)["id"]):
+        index = next(iterate_operands(node)).get("index")
+        texts = (it for it in COMMON_NULL_TOKENS if "nan" not in it)  # NaN is a valid DOUBLE.
+        return Exclusions((index, it) for it in texts if index is not None)
     if not _is_nullif(node):
         return Exclusions()
     matches = (_find_markers_with_result(it["when_expr"], True) for it in node["case_checks"])
     return _find_nulled_markers(node["else_expr"]).union(*matches)
+
+
+def _is_missing_value_test(node: Node) -> bool:
+    operands = list(iterate_operands(node))
+    if node["type"] == "CONJUNCTION_OR":
+        return all(map(_is_missing_value_test, operands))
+    if node["type"] in ("COMPARE_EQUAL", "COMPARE_IN"):
+        return "" in map(get_constant, operands[1:])
+    return bool(node["type"] == "OPERATOR_IS_NULL")
 
 
 def _is_nullif(node: Node) -> bool:

@@ -1,6 +1,7 @@
 """Finding the expressions whose result may differ between a marker's text and NULL."""
 
 import re
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -12,6 +13,7 @@ from stickystats.store.ingest.sql.marker_exclusions import (
 )
 from stickystats.store.ingest.sql.origins import (
     Computed,
+    InputColumn,
     Node,
     Origins,
     can_add_null,
@@ -55,6 +57,8 @@ _OPERATORS = {
 class MarkerRead:
     origins: Origins
     condition: str = "true"  # SQL that is false for each `value` that has the effect of NULL.
+    # If one of these is unique in its table, each group has only one value to select.
+    group_columns: tuple[InputColumn, ...] = ()
 
 
 class MarkerTracer(ExclusionTracer):
@@ -63,6 +67,7 @@ class MarkerTracer(ExclusionTracer):
     def __init__(self, columns_by_view: Mapping[str, Sequence[str]]) -> None:
         super().__init__(columns_by_view)
         self.reads: list[MarkerRead] = []
+        self._scan_counts: Counter[str] = Counter()  # By view.
         self.joins: list[tuple[Origins, Origins]] = []  # The two sides of each equality.
         # Both are keyed by a node's `id`, and retain the node so that its `id` is not reused.
         self._predicates: dict[int, tuple[Node, list[Node]]] = {}
@@ -71,6 +76,9 @@ class MarkerTracer(ExclusionTracer):
     def _trace_operator(self, node: Node) -> list[Origins] | None:
         if node["type"] == "LOGICAL_EMPTY_RESULT":  # The plan of a scalar subquery can have one.
             return [Origins()] * len(node["return_types"])
+        if node.get("groups") and len(node.get("grouping_sets", ())) <= 1:
+            for aggregate in node.get("expressions", ()):
+                aggregate["group_indexes"] = [it["index"] for it in node["groups"] if "index" in it]
         conditions = node.get("conditions", ())
         predicates = list_predicates(node)
         for predicate in predicates:
@@ -80,6 +88,29 @@ class MarkerTracer(ExclusionTracer):
             operands = [self._node_origins[id(condition[it])][1] for it in ("left", "right")]
             self._add_column_comparison(condition["comparison"], operands, is_predicate=True)
         return outputs
+
+    def _trace_table(self, kind: str, node: Node, inputs: Columns, constants: Origins) -> Columns:
+        outputs = super()._trace_table(kind, node, inputs, constants)
+        origins = self._all_origins if outputs is None else Origins().union(*outputs)
+        self._scan_counts.update({it.view for it in get_input_columns(origins)})
+        return outputs
+
+    def _create_selection(self, node: Node, inputs: Columns) -> MarkerRead:
+        """Return the read of the first argument of `node`, a function that skips NULL."""
+        origins = self._node_origins[id(node["children"][0])][1]
+        columns = get_input_columns(origins)
+        if len(columns) != 1 or self._scan_counts[columns[0].view] != 1:
+            return MarkerRead(origins)
+        groups = (self._get_origins(inputs, it) for it in node.get("group_indexes", ()))
+        keys = (key for it in groups if len(it) == 1 for key in get_input_columns(it))
+        return MarkerRead(
+            origins,
+            group_columns=tuple(
+                it
+                for it in keys
+                if it.view == columns[0].view and not it.steps and not columns[0].steps
+            ),
+        )
 
     def _get_outputs(
         self, kind: str, node: Node, children: list[Columns], expressions: list[Origins]
@@ -117,9 +148,7 @@ class MarkerTracer(ExclusionTracer):
                 self._register_predicate(child)
         origins = super()._trace_expression(node, inputs)
         if _NULL_SKIPPING_FUNCTION.fullmatch(get_function_name(node)) or node.get("ignore_nulls"):
-            self.reads += (
-                MarkerRead(self._node_origins[id(it)][1]) for it in node.get("children", ())[:1]
-            )
+            self.reads += [self._create_selection(node, inputs)] if node.get("children") else []
         if can_add_null(node):
             origins = _add_null(origins)
         self._node_origins[id(node)] = node, origins

@@ -100,6 +100,8 @@ class MarkerChecker:
         for read in dict.fromkeys([*reads, *self._orderings]):
             for column in get_input_columns(read.origins):
                 for text in self._list_markers(column):
+                    if any(self._facts.is_unique_key(it, column) for it in read.group_columns):
+                        break
                     query = f"FROM texts WHERE {read.condition}"
                     if self._facts.query_texts(query, [], apply_steps(column, text)):
                         raise LoadError(_describe_marker(column, text, "read as a value"))

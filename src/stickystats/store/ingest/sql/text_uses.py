@@ -2,8 +2,11 @@
 
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
+
+import duckdb
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.units import ColumnType
@@ -307,6 +310,7 @@ class PlanTracer:
                 child = next(iterate_operands(child))
             if get_function_name(child) == "try_strptime":
                 child["has_alternative"] = True
+        _share_time_formats(node)
         operands = []
         if kind == "BOUND_REF":
             origins = self._get_origins(inputs, node["index"])
@@ -388,7 +392,8 @@ class PlanTracer:
         if not _has_text(node):
             return Origins()
         origins = derive_origins(node, operands, origins)
-        if _OFFSET_FUNCTION.fullmatch(get_function_name(node)) and not is_computed(origins):
+        is_offset = _OFFSET_FUNCTION.fullmatch(get_function_name(node))
+        if is_offset and get_type(node)["id"] == "VARCHAR" and not is_computed(origins):
             self._uses.append(TextUse("offset", origins))
         return exclude_texts(origins, _list_nulled_dates(node))
 
@@ -401,6 +406,8 @@ class PlanTracer:
         self._add_null_safe_comparison(kind, operands)
         if function.endswith("strptime") and (formats := list_constants(node["children"][1])):
             name = "" if "has_alternative" in node else function
+            if "case_formats" in node:
+                name, formats = "CASE", node["case_formats"]
             self._uses.append(
                 TextUse("strptime", operands[0], function=name, time_formats=tuple(formats))
             )
@@ -434,7 +441,7 @@ class PlanTracer:
                 self._uses.append(TextUse("constant", operands[0], literals=frozenset(exact)))
             if re.match("~~|regexp_", function) and not node.get("excludes_matches"):
                 patterns = (it for it in operands[1] if isinstance(it, str))
-                parts = (part for it in patterns for part in re.split(r"[%^$()|]", it))
+                parts = (part for it in patterns for part in _list_pattern_words(function, it))
                 self._add_implied_constants(operands[0], Origins(parts))
             self._add_pattern(function, operands)
         elif function in ("replace", "regexp_replace") and _replaces_code(node):
@@ -552,6 +559,23 @@ def _get_default_origins(column: Node) -> Origins:
     return Origins(list_text_constants([default, default.get("literal", {}).get("text")]))
 
 
+def _share_time_formats(node: Node) -> None:
+    """A CASE that chooses among formats for one text is checked with all of them, `%y` first."""
+    branches = [
+        *(it["then_expr"] for it in node.get("case_checks", ())),
+        node.get("else_expr") or {},
+    ]
+    calls = [it for it in branches if get_function_name(it).endswith("strptime")]
+    formats = {text for it in calls for text in list_constants(it["children"][1])}
+    if (
+        len(calls) > 1
+        and len(formats) > 1
+        and len({format_expression(it["children"][0]) for it in calls}) == 1
+    ):
+        for call in calls:
+            call["case_formats"] = sorted(formats, key=lambda it: ("%y" not in it, it))
+
+
 def _list_excluding_tests(node: Node) -> list[Node]:
     """Return the tests below `node` that give a NULL the result of a match, or never get one."""
     if node.get("type") == "OPERATOR_NOT":
@@ -583,7 +607,10 @@ def _find_marker_independent_child(node: Node) -> Node | None:
     In `coalesce(x, '') LIKE 'E11%'`, neither the default nor any marker has a digit from 1 to 9.
     In `coalesce(x, '') LIKE 'sep%'`, neither contains `sep`.
     """
-    if node.get("type") == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(get_type(node)["id"]):
+    is_cast = node.get("type") == "OPERATOR_CAST" and _CONVERTED_TYPE.fullmatch(
+        get_type(node)["id"]
+    )
+    if is_cast or get_function_name(node) == "_parse_date":
         case = next(iterate_operands(node))
         checks = case.get("case_checks", ())
         if len(checks) != 1 or checks[0]["when_expr"]["type"] != "COMPARE_EQUAL":
@@ -625,10 +652,22 @@ def _list_nulled_dates(node: Node) -> list[str]:
     return dates
 
 
+def _list_pattern_words(function: str, pattern: str) -> set[str]:
+    """Return the parts of `pattern` that it matches alone, so not the `na` of `angi(na|o)`."""
+    parts = set(re.split(r"[%^$()|]", pattern))
+    if function.startswith("regexp_") and "(" in pattern:
+        query = "FROM unnest(?) AS parts(part) WHERE regexp_matches(part, ?, 'i')"
+        # The query itself reports an invalid pattern.
+        with suppress(duckdb.Error), duckdb.cursor() as cursor:
+            return {it for (it,) in cursor.execute(query, [[*parts], pattern]).fetchall()}
+    return parts
+
+
 def _replaces_code(call: Node) -> bool:
     """Return whether `call` replaces a constant code with other text than a spelling of it."""
     pattern, replacement = (str(get_constant(it)) for it in call["children"][1:3])
-    if not replacement:  # `replace(weight, '9999', '')` must not match 99.99.
+    # `replace(weight, '9999', '')` must not match 99.99.
+    if replacement.lower() in ("", "0", *COMMON_NULL_TOKENS):
         pattern = _MISSING_VALUE_CODE.sub("", pattern)
     code = _CODE_LITERAL.search(pattern)
     return code is not None and code[0][:2] not in replacement and "\\" not in replacement

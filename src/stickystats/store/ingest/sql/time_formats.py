@@ -18,10 +18,10 @@ def check_time_formats(facts: InputFacts, use: TextUse) -> None:
     conditions = {
         "reads {} with a doubtful century": (
             f"year({result}) NOT BETWEEN 100 AND {_MAX_TWO_DIGIT_YEAR} "
-            f"AND NOT contains(value, lpad(year({result})::VARCHAR, 4, '0'))"
+            f"AND NOT contains(value, lpad(least(year({result}), 9999)::VARCHAR, 4, '0'))"
         ),
     }
-    if len(formats) > 1:
+    if len(formats) > 1 and use.function != "CASE":
         conditions["has formats that read {} as different dates"] = (
             f"list_unique(list_filter([{readings}], lambda day: year(day) >= 100)) > 1"
         )
