@@ -14,8 +14,12 @@ Publishing in the order of attempt numbers: a light release would wait for a hea
 
 **Tests.** `tests/coordinator/test_shared_draws.py`.
 
-**Cost.** The second release repeats its prepare every 250 ms until the first is published, even if it is light and the first is
-heavy. Such a pair took 0.29 s instead of 0.04 s at 3 sites.
+**Regressions.** An independent tester (a model) found two in the first version. It indexed an attempt in its screening round, so
+a light release waited up to 3 s for a heavy one's scan. It also resumed a release only on the 250 ms retry timer. An attempt is now
+indexed once every site has voted, and its end resumes those that wait for it.
+
+**Cost.** The second release waits for the first one's commit and publication, even if it is light and the first is heavy. Thirty
+analysts with pairwise overlaps took 1.5 s instead of 0.6 s, in one run each.
 
 **Still open.** If both releases were pending at the backup, they are published again in a new order, so the payer can change:
 `test_releases_that_were_pending_at_the_backup_keep_their_payers` is an expected failure. No fix was built: that publication would

@@ -318,7 +318,7 @@ class Analysts:
         elif refusal.detail == CLOSED_NUMBERS_DETAIL:
             has_cause = any(self._count_closed_attempts(x) >= MAX_READMISSIONS for x in lifetimes)
         elif ENDED_REQUEST_REFUSAL.detail in refusal.detail:
-            is_no_vote_lost = self._is_no_vote_lost(submission)
+            is_no_vote_lost = any(map(self._is_no_vote_lost, lifetimes))
             self._world.counters["no vote lost"] += is_no_vote_lost
             has_cause = is_no_vote_lost or any(map(self._count_closed_attempts, lifetimes))
             has_cause |= is_invalidated
@@ -415,17 +415,12 @@ class Analysts:
             times_ms = self._justified_no_vote_times_ms[attempt.call.attempt]
             times_ms[site_name] = self._world.scheduler.now_ms
 
-    def _is_no_vote_lost(self, submission):
-        """Return whether a site voted no on the attempt before the last one, with a cause, and
-        between its backup and its rollback.
+    def _is_no_vote_lost(self, lifetime):
+        """Return whether a site voted no on the request's last readmitted attempt, with a cause,
+        and between its backup and its rollback.
         """
-        model, definitions = self._model, submission.command.definitions
-        numbers = [
-            number
-            for number, attempt in model.attempts.items()
-            if get_requested_definitions(attempt) == definitions
-        ]
-        times_ms = self._justified_no_vote_times_ms[numbers[-2]] if len(numbers) > 1 else {}
+        model, numbers = self._model, lifetime.readmitted_numbers
+        times_ms = self._justified_no_vote_times_ms[max(numbers)] if numbers else {}
         return any(
             model.sites[name].backup_ms <= time_ms <= model.sites[name].rollback_ms
             for name, time_ms in times_ms.items()

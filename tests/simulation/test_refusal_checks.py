@@ -68,3 +68,8 @@ def test_invalid_no_vote_does_not_excuse_a_refusal(monkeypatch, lost_no_vote_see
     monkeypatch.setattr(Analysts, "_record_no_vote", record_invalid_no_vote)
     _, [failure] = run_seeds([lost_no_vote_seed], "lost_votes")
     assert "refused without cause" in failure.message
+
+
+def test_lost_no_vote_is_found_beside_an_equal_request_on_another_snapshot():
+    counters, failures = run_seeds([1721483])
+    assert not failures and counters["no vote lost"] >= 2
