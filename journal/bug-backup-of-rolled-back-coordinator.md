@@ -11,8 +11,10 @@ backup. A release with a site that had left the network was then unrecoverable.
 rollback or an open reboot check, the command reads the existing backup, and refuses if that has data which the new one
 lacks. The runbook now prefers a backup that is newer than the disks.
 
-**Limits.** A rollback that the coordinator neither knows of nor is checking for, as after a mistaken `confirm-sites`,
-causes no comparison. A quota change that was sent without a call id is compared only until the first repair.
+**Faults of the first fix,** found by an independent tester (a model). It took any different quota for a loss, so a quota
+change and a reboot made scheduled backups fail; a quota now has a version. A mistaken `confirm-sites` hid old disks from
+it; the state now records that a check was skipped. A killed comparison left the earlier backup's keys on disk; it now
+extracts only the ledger.
 
 **Test.** `test_rolled_back_coordinator_never_replaces_a_newer_backup` in `tests/recovery/test_cold_start.py`.
 

@@ -23,3 +23,9 @@ replaces every site, the operator withdraws it, and the entries that a restore l
 proposals have one id, so it stays obsolete. No fix was implemented: accepting a release as proof would also activate a
 lost roster that the operator had overridden. `test_disjoint_roster_is_recovered_if_the_backup_has_its_withdrawal` is
 an expected failure.
+
+**Regression, partly fixed.** An independent tester (a model) let one restore lose a roster change, overrode that change
+without a repair, and let a second restore lose the override. The repair activated the overridden roster. It now prefers a
+roster that only the latest lost entries had, and reports a conflict. An override that leaves no new roster in any view,
+such as a withdrawal, is still missed. In that tester's 485 random histories, the fix corrected 44 results and made 9 wrong.
+It is kept, since the old bug needed only one rollback and the runbook's own procedure.

@@ -166,6 +166,32 @@ def test_roster_change_between_two_rollbacks_overrides_the_lost_roster(coordinat
     assert get_roster_ids(coordinator) == expected_roster_ids
 
 
+def lose_conflicting_rosters(coordinator, silent_site=None):
+    """Lose one roster in each of two restores, and return the ids with the later roster."""
+    coordinator.change_roster(SITES[0])
+    for site in SITES[1:]:
+        with coordinator.roll_back_on_exit(silent_site=silent_site):
+            coordinator.change_roster(site)
+            coordinator.request_release(PROBE_QUERIES[0])
+            roster_ids = get_roster_ids(coordinator)
+    return roster_ids
+
+
+def test_repair_reports_conflicting_lost_rosters(coordinator):
+    lose_conflicting_rosters(coordinator, silent_site=SITES[2])
+    coordinator.recover_history(SITES[1], silent_site=SITES[2])
+    coordinator.settle_messages()
+    [problem] = coordinator.recover_history(SITES[2])
+    assert f"with {SITES[2]} is not recovered" in problem
+
+
+def test_later_one_of_conflicting_lost_rosters_is_recovered(coordinator):
+    expected_roster_ids = lose_conflicting_rosters(coordinator)
+    for site in SITES:
+        coordinator.recover_history(site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both proposals have one roster id")
 def test_disjoint_roster_is_recovered_if_the_backup_has_its_withdrawal(coordinator):
     coordinator.change_roster(SITES[0])

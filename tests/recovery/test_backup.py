@@ -130,6 +130,20 @@ def test_coordinator_restore_fails_if_the_wal_checkpoint_fails(network, tmp_path
     restore_group(path, target)
 
 
+def test_comparison_extracts_no_key_of_the_replaced_backup(network, tmp_path, monkeypatch):
+    directory, path, file_names = network.directory / "coordinator", tmp_path / "backup", []
+    backup.create_backup(directory, path, PASSPHRASE)
+
+    def record_file_names(*states):
+        file_names.extend(item.name for item in directory.glob("*/.backup/earlier/*"))
+        return iter(())
+
+    monkeypatch.setattr(backup, "may_have_lost_entries", lambda state: True)
+    monkeypatch.setattr(backup, "describe_lost_state", record_file_names)
+    backup.create_backup(directory, path, PASSPHRASE)
+    assert file_names and all(name.startswith("records.sqlite") for name in file_names)
+
+
 def test_restore_replaces_and_revokes_the_certificates_of_the_backup(network, tmp_path):
     directory, copy, path = network.directory / "site-01", tmp_path / "copy", tmp_path / "backup"
     (directory / "superseded.json").write_text('{"serials": {"admin": ["damaged"]}}')

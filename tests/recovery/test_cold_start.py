@@ -223,6 +223,22 @@ def test_rolled_back_ledger_never_replaces_a_backup(network, tmp_path):
     create_backup(site, tmp_path / "other", PASSPHRASE)
 
 
+def test_confirmed_old_disks_never_replace_a_newer_backup(network, tmp_path):
+    coordinator, path = network.directory / "coordinator", tmp_path / "backup"
+    roll_back_disks = copy_disks(network, "coordinator")
+    assert request_count(network).status == 200
+    create_backup(coordinator, path, PASSPHRASE)
+    processes.stop_cluster(network.directory)
+    roll_back_disks()
+    processes.start_cluster(coordinator)
+    wait_until(
+        lambda: "waiting for site-01" in run_command("cluster", "status", coordinator).stdout
+    )
+    run_command("network", "confirm-sites", coordinator)
+    with pytest.raises(processes.ClusterError, match="it lacks the release"):
+        create_backup(coordinator, path, PASSPHRASE)
+
+
 @pytest.mark.parametrize("lost_item", ["the release", "the analyst"])
 def test_rolled_back_coordinator_never_replaces_a_newer_backup(network, tmp_path, lost_item):
     coordinator = network.directory / "coordinator"
@@ -249,6 +265,36 @@ def test_rolled_back_coordinator_never_replaces_a_newer_backup(network, tmp_path
     (empty_path := tmp_path / "empty").touch()
     for path in (older_path, older_path, empty_path, tmp_path / "new"):
         create_backup(coordinator, path, PASSPHRASE)
+
+
+@pytest.mark.parametrize("event", ["reboot", "restore"])
+def test_only_a_lost_quota_change_prevents_replacing_a_backup(network, tmp_path, event):
+    coordinator = network.directory / "coordinator"
+    older_path, newer_path = tmp_path / "older", tmp_path / "newer"
+
+    def set_quota(amount):
+        options = ("--config", network.client_config_path)
+        run_command("analyst", "quota", "ada", f"people={amount}", *options)
+
+    with network.create_client() as client:
+        client.create_analyst("ada")
+    set_quota(1)
+    create_backup(coordinator, older_path, PASSPHRASE)
+    set_quota(2)
+    create_backup(coordinator, newer_path, PASSPHRASE)
+    processes.stop_cluster(network.directory)
+    processes.remove_witnesses(coordinator)
+    if event == "reboot":
+        processes.start_cluster(coordinator)
+    else:
+        shutil.rmtree(coordinator)
+        restore_group(older_path, coordinator, network.client_config_path)
+        network.nodes = {node.name: node for node in list_nodes(network.directory)}
+        network.start_all()
+        set_quota(3)
+        with pytest.raises(processes.ClusterError, match="it lacks a quota of 'ada'"):
+            create_backup(coordinator, newer_path, PASSPHRASE)
+    create_backup(coordinator, older_path, PASSPHRASE)
 
 
 @pytest.mark.parametrize("is_copied_late", [False, True])

@@ -348,7 +348,9 @@ def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None
                 return
         _check_free_space(directory.parent, path.stat().st_size)
         try:
-            _extract_files(path, passphrase, earlier_directory := directory.with_name("earlier"))
+            # A killed process leaves these files, and `path` can have keys that were since deleted.
+            earlier_directory = directory.with_name("earlier")
+            _extract_files(path, passphrase, earlier_directory, only_name=DATABASE_NAME)
             with _open_coordinator_ledger(earlier_directory) as earlier_ledger:
                 earlier_index, earlier_state, earlier_records = earlier_ledger
                 loss = next(describe_lost_state(earlier_state, state), None)
@@ -366,12 +368,14 @@ def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None
         )
 
 
-def _extract_files(path: Path, passphrase: str, directory: Path) -> None:
+def _extract_files(path: Path, passphrase: str, directory: Path, only_name: str = "") -> None:
     directory.mkdir(mode=0o700, exist_ok=True)
     with open(path, "rb") as source:
         reader = io.BufferedReader(DecryptingReader(source, passphrase))
         with tarfile.open(fileobj=reader, mode="r|") as archive:
             for member in archive:
+                if only_name and member.name != only_name:
+                    continue
                 target, content = (directory / member.name).resolve(), archive.extractfile(member)
                 if content is None or not target.is_relative_to(directory):
                     raise ValueError(f"the backup has the invalid member {member.name!r}")

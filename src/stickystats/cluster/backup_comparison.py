@@ -10,8 +10,9 @@ from stickystats.coordinator.state.revocations import select_lost_ids
 
 
 def may_have_lost_entries(state: CoordinatorState) -> bool:
-    """Return whether `state` records a rollback, or has yet to rule one out after a reboot."""
-    return bool(state.rollback_id or state.rollback or state.get_open_check())
+    """Return whether `state` records a rollback, or has not ruled one out after a reboot."""
+    is_unchecked = state.has_skipped_check or state.get_open_check()
+    return bool(state.rollback_id or state.rollback or is_unchecked)
 
 
 def describe_lost_state(earlier: CoordinatorState, current: CoordinatorState) -> Iterator[str]:
@@ -24,12 +25,14 @@ def describe_lost_state(earlier: CoordinatorState, current: CoordinatorState) ->
         yield from (f"the {kind} {name!r}" for name in sorted(names))
     if select_lost_ids(current, earlier.revocation_ids):
         yield "a revocation"
-    # A quota has no version, so a difference counts as a loss only until the first repair.
-    is_unrepaired = earlier.rollback_id != current.rollback_id and not current.repaired_sites
-    if is_unrepaired or current.cold_start is not None:
-        for name in sorted(earlier.analysts.keys() & current.analysts.keys()):
-            if earlier.analysts[name].quota != current.analysts[name].quota:
-                yield f"a quota of {name!r}"
+    for name in sorted(earlier.analysts.keys() & current.analysts.keys()):
+        earlier_analyst, analyst = earlier.analysts[name], current.analysts[name]
+        if (
+            earlier_analyst.quota_version
+            and earlier_analyst.quota_version >= analyst.quota_version
+            and earlier_analyst.quota != analyst.quota
+        ):
+            yield f"a quota of {name!r}"
 
 
 def describe_lost_records(earlier: Records, current: Records) -> Iterator[str]:

@@ -63,6 +63,24 @@ class DatasetRecovery:
                 self._report_absent_members(name, roster_id)
             yield from self._recover_unused_rosters(name, joined)
             self._report_lost_proposal(name, joined.roster_versions, roster_id)
+            self._report_conflicting_rosters(name, joined.roster_versions)
+
+    def _report_conflicting_rosters(self, name: str, pinned: dict[bytes, int]) -> None:
+        """Two rollbacks can each lose a roster of one version, and the first repair selects one."""
+        rollback = self._state.rollback
+        if rollback is None or name in rollback.changed_rosters:
+            return
+        active = self._archive.get_roster(self._state.datasets[name].roster_id)
+        used_ids = self._used_roster_ids.intersection(pinned) - set(rollback.obsolete_roster_ids)
+        for roster in filter(None, map(self._archive.find_roster, sorted(used_ids))):
+            # A transitional roster has the active one's version, and a subset of its sites.
+            if roster.version == active.version and set(roster.site_names) - set(active.site_names):
+                self._run.add_problem(
+                    f"a roster of {name!r} with {', '.join(roster.site_names)} is not recovered, "
+                    f"because another one has version {roster.version}; the operator must check "
+                    "`network status`, and repeat the latest roster change",
+                    is_incomplete=False,
+                )
 
     def _report_lost_proposal(
         self, name: str, pinned: dict[bytes, int], recovered_id: bytes | None
@@ -184,6 +202,17 @@ class DatasetRecovery:
             raise RecoveryError(f"{self._site} sent another roster than {roster_id.hex()}")
         yield from self._run.submit_command(commands.RecoverRoster(roster, was_active), self._site)
 
+    def _list_obsolete_roster_ids(self, name: str) -> list[bytes]:
+        """A roster change that the latest rollback lost overrides those that earlier ones lost."""
+        if (rollback := self._state.rollback) is None:
+            return []
+        views = filter(None, (site.datasets.get(name) for site in self._state.sites.values()))
+        if all(item in rollback.known_roster_ids for view in views for item in view.roster_ids):
+            return rollback.obsolete_roster_ids
+        proposed_ids = self._state.datasets[name].list_proposed_roster_ids()
+        overridden_ids = [item for item in rollback.known_roster_ids if item not in proposed_ids]
+        return rollback.obsolete_roster_ids + overridden_ids
+
     def _find_active_roster(self, name: str, pinned: dict[bytes, int]) -> bytes | None:
         """Return the newest roster that was active in the lost entries.
 
@@ -191,7 +220,7 @@ class DatasetRecovery:
         does, and so does the unpinning of all earlier versions, which follows an activation.
         """
         active = self._archive.get_roster(self._state.datasets[name].roster_id)
-        obsolete_ids = self._state.rollback.obsolete_roster_ids if self._state.rollback else []
+        obsolete_ids = self._list_obsolete_roster_ids(name)
         if self._site in active.site_names and get_roster_id(active) not in pinned:
             obsolete_ids = []  # A backup of old disks has the views from after the lost change.
         newer_ids = [

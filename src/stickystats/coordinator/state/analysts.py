@@ -118,11 +118,16 @@ class Analysts:
 
     def set_quota(self, command: commands.SetQuota) -> None:
         analyst = self._get_limited_analyst(command.name, command.quota)
-        analyst.quota = self._parse_quota(command.quota)
+        self._replace_quota(analyst, self._parse_quota(command.quota))
 
     def update_quota(self, command: commands.UpdateQuota) -> None:
         analyst = self._get_limited_analyst(command.name, command.changes)
-        analyst.quota = analyst.quota | self._parse_quota(command.changes)
+        self._replace_quota(analyst, analyst.quota | self._parse_quota(command.changes))
+
+    def _replace_quota(self, analyst: Analyst, quota: dict[str, QuotaLimit]) -> None:
+        analyst.quota = quota
+        if self._state.rules_version:
+            analyst.quota_version += 1
 
     def _get_limited_analyst(self, name: str, quota: commands.Quota) -> Analyst:
         """The API checks the role too, but the analyst can be created after that check."""

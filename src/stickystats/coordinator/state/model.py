@@ -55,6 +55,7 @@ class Analyst(msgspec.Struct):
     has_default_quota: bool = False  # For the datasets that `quota` omits; otherwise no limit.
     token_expires_ms: int | None = None
     is_token_suspended: bool = False
+    quota_version: int = 0  # Counts the changes of `quota`, except under `rules_version` 0.
 
 
 class Site(msgspec.Struct):
@@ -305,6 +306,7 @@ class Rollback(msgspec.Struct):
     recovered_sites: list[str] = []  # Those whose history has been recovered completely.
     changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
     removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
+    known_roster_ids: list[bytes] = []  # In a view or a proposal before the lost entries.
 
 
 class ColdStart(msgspec.Struct):
@@ -352,6 +354,7 @@ class CoordinatorState(msgspec.Struct):
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRecovery` since `rollback_id` changed.
+    has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
 
     def get_open_check(self) -> ColdStart | None:
         return self.cold_start or self.nonmember_check

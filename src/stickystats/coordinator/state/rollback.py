@@ -43,6 +43,10 @@ def record_rollback(state: CoordinatorState) -> None:
     state.rollback.obsolete_roster_ids = sorted(
         item for dataset in state.datasets.values() for item in dataset.obsolete_roster_ids or ()
     )
+    views = [view for site in state.sites.values() for view in site.datasets.values()]
+    approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
+    proposed_ids = [dataset.list_proposed_roster_ids() for dataset in state.datasets.values()]
+    state.rollback.known_roster_ids = sorted(approved_ids.union(*proposed_ids))
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
@@ -75,6 +79,7 @@ def confirm_sites(state: CoordinatorState, confirmation: ConfirmSites) -> None:
         with track_revocations(state, command):
             remove_site(state, command, ())
     if not is_repeat:
+        state.has_skipped_check |= state.get_open_check() is not None
         state.cold_start = state.nonmember_check = None
     if state.rollback is not None:
         state.rollback.are_sites_suspended = False
