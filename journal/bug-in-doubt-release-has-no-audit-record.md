@@ -22,3 +22,8 @@ before that still omits the release, and a later one recovers it.
 **Cost.** One field in the site's state, and one in `AbortAttempt`.
 
 **Test.** `tests/coordinator/test_in_doubt_releases.py`.
+
+**Regression, kept.** An independent tester (a model) showed that the floor also passes an attempt that a coordinator's
+restore lost. The site then logs a release that was never published, as a site that committed it does, and a repair can
+publish it. Charges are unchanged. Discarding the origin at a coordinator's rollback removed this, but lost a published
+release whose floor was late, so it was not adopted. Both cases are expected failures.
