@@ -1,4 +1,4 @@
-"""Open wrong counts and unnecessary refusals of conversions and markers."""
+"""Fixed wrong counts and open unnecessary refusals of conversions and markers."""
 
 from contextlib import suppress
 
@@ -9,7 +9,6 @@ from tests.store.test_sql_misreads import create_table
 from tests.store.test_sql_open_issues import FLAG_QUERY, load_query
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the misread value is not detected")
 @pytest.mark.parametrize(
     ("condition", "values", "expected"),
     [
@@ -25,6 +24,9 @@ from tests.store.test_sql_open_issues import FLAG_QUERY, load_query
         ),
         ("parse_number(regexp_replace(v, '[^0-9]', '', 'g')) < 20", ["5-10", "<5"], [1, 1]),
         ("nullif(left(v, 3), 'NULL') IS NOT NULL", ["E119", "NULL"], [1, 0]),
+        ("nullif(substr(v, 1, 3), 'NULL') IS NOT NULL", ["E119", "NULL"], [1, 0]),
+        ("nullif(regexp_replace(v, '^.', ''), 'NULL') IS NOT NULL", ["E119", "NULL"], [1, 0]),
+        ("left(v, 3) <> 'NULL'", ["E119", "NULL"], [1, 0]),
         ("substr(v, 12, 2) = '08'", ["2024-01-05 8:30", "2024-01-05 08:30"], [1, 1]),
     ],
 )
@@ -35,21 +37,61 @@ def test_conversion_is_refused_or_correct(tmp_path, condition, values, expected)
         )
 
 
+DIGITS = "parse_number(regexp_replace(v, '[^0-9]', '', 'g'))"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text may be an identifier")
+@pytest.mark.parametrize("values", [["10-20", "20-30"], ["120/80", "95"]])
+def test_concatenated_digits_are_refused_or_correct(tmp_path, values):
+    sql = FLAG_QUERY.format(f"{DIGITS} < 200")
+    with suppress(LoadError):
+        assert load_query(tmp_path, sql, create_table(values), ()) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("nullif(replace(v, chr(13), ''), 'NULL') IS NOT NULL", ["North", "NULL"]),
+        ("nullif(regexp_replace(v, '[^A-Z0-9]', '', 'g'), 'NULL') IS NOT NULL", ["E11.9", "NULL"]),
+        ("nullif(lower(regexp_replace(v, '[^A-Z]', '')), 'null') IS NOT NULL", ["ICU", "NULL"]),
+        ("left(nullif(v, 'NULL'), 3) IS NOT NULL", ["E119", "NULL"]),
+        ("v <> 'NULL' AND left(v, 3) <> 'I10'", ["E119", "NULL"]),
+        (
+            "year(coalesce(try_strptime(v, '%m/%d/%Y'), DATE '2099-01-01')) = 2024",
+            ["01/15/2024", "01/15/2023"],
+        ),
+        (
+            "year(coalesce(try_strptime(v, '%m/%d/%Y %H:%M'), parse_date(v))) = 2024",
+            ["01/15/2024", "01/15/2023 08:30"],
+        ),
+        (f"{DIGITS} = 12345", ["12-345", "12-346"]),
+        (f"{DIGITS} = 12345", ["12345", "12345-6789"]),
+        ("left(v, 10) = '2024-01-05'", ["2024-01-05 8:30", "2024-01-06 10:30"]),
+        ("right(v, 2) = '30'", ["2024-01-05 8:30", "2024-01-05 10:45"]),
+    ],
+)
+def test_correct_conversion_loads(tmp_path, condition, values):
+    assert load_query(tmp_path, FLAG_QUERY.format(condition), create_table(values), ()) == [1, 0]
+
+
+@pytest.mark.parametrize("other", ["123457000001", "1.23457000001e+11"])
+def test_exact_identifier_with_an_exponent_loads(tmp_path, other):
+    sql = FLAG_QUERY.format("parse_integer(person_id) = 123457000000")
+    files = {"t.csv": f"id,person_id\n1,1.23457e+11\n2,{other}\n"}
+    assert load_query(tmp_path, sql, files, ()) == [1, 0]
+
+
 MARKER_FILES = {"t.csv": "id,v\n1,North\n1,NULL\n", "p.csv": "id,sex\n1,f\n"}
 COUNT_QUERY = "SELECT t.id, count(v) AS x FROM {} GROUP BY t.id"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ON is traced as a filter")
-@pytest.mark.parametrize("join_type", ["LEFT", "FULL"])
-def test_outer_join_condition_does_not_remove_a_marker(tmp_path, join_type):
-    sql = COUNT_QUERY.format(f"t {join_type} JOIN p ON t.id = p.id AND v <> 'NULL'")
+@pytest.mark.parametrize("join", ["t LEFT JOIN p", "t FULL JOIN p", "p RIGHT JOIN t"])
+def test_outer_join_condition_does_not_remove_a_marker(tmp_path, join):
+    sql = COUNT_QUERY.format(f"{join} ON t.id = p.id AND v <> 'NULL'")
     with suppress(LoadError):
         assert load_query(tmp_path, sql, MARKER_FILES, ()) == [1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only Excel's default format is detected"
-)
 @pytest.mark.parametrize("text", ["1.23457e+11", "1.234568E+11"])
 def test_rounded_identifier_is_refused(tmp_path, text):
     with pytest.raises(LoadError, match="rounded"):
@@ -70,6 +112,7 @@ def test_rounded_identifier_is_refused(tmp_path, text):
         ("WITH u AS (FROM t WHERE v IS NOT NULL)", "u AS t WHERE v <> 'NULL'"),
         ("WITH u AS (UNPIVOT t ON v INTO NAME k VALUE v)", "u AS t WHERE v <> 'NULL'"),
         ("", "(SELECT *, v = 'NULL' AS missing FROM t) AS t WHERE NOT missing"),
+        ("", "t LEFT JOIN p ON t.id = p.id AND v <> 'NULL' WHERE sex IS NOT NULL"),
         ("", "t WHERE v NOT IN (VALUES ('NULL'), ('NA'))"),
         ("", "t AS t(id, w), unnest([w, id]) AS u(v) WHERE v <> 'NULL'"),
     ],

@@ -7,9 +7,12 @@ from typing import Any
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.store.ingest.sql.origins import (
+    Computed,
     InputColumn,
     Node,
     Origins,
+    apply_steps,
+    derive_origins,
     get_constant,
     get_filter,
     get_function_name,
@@ -39,6 +42,11 @@ _NULL_TESTS_BY_RESULT = {True: "OPERATOR_IS_NOT_NULL", False: "OPERATOR_IS_NULL"
 _MARKER_PRESERVING_FUNCTION = re.compile(
     r"[lr]?trim|lower|upper|[lu]case|left|(regexp_)?replace|substr(ing)?|strip_accents"
 )
+# By side, the joins that also return the rows for which their condition is false.
+_PRESERVING_JOINS = {
+    "left": ("LEFT", "FULL", "SINGLE", "ANTI", "MARK"),
+    "right": ("RIGHT", "FULL", "RIGHT_ANTI"),
+}
 
 
 class ExclusionTracer(PlanTracer):
@@ -73,14 +81,16 @@ class ExclusionTracer(PlanTracer):
                 for index, text in self._get_exclusions(parent)
                 if expressions.get(index, {}).get("type") == "BOUND_REF"
             )
-        for predicate in list_predicates(parent):
-            exclusions |= _find_markers_with_result(predicate, False)
-        for sibling in siblings:
-            exclusions = Exclusions(
-                (index - len(sibling), text)
-                for index, text in exclusions
-                if sibling is not None and index >= len(sibling)
-            )
+        predicates, side = list_predicates(parent), "right" if siblings else "left"
+        rejected = Exclusions().union(*(_find_markers_with_result(it, False) for it in predicates))
+        if join_type in _PRESERVING_JOINS[side]:  # Only the join's own conditions are exempt.
+            for predicate in predicates:
+                self._add_exclusions(predicate, rejected)
+            for condition in (it for it in parent.get("conditions", ()) if it.get("right")):
+                self._add_exclusions(condition[side], _shift_exclusions(rejected, siblings))
+        else:
+            exclusions |= rejected
+        exclusions = _shift_exclusions(exclusions, siblings)
         self._add_exclusions(child, exclusions)
         return _apply_exclusions(super()._trace_child(parent, child, siblings), exclusions)
 
@@ -124,11 +134,33 @@ def exclude_markers(origins: Origins, texts: Iterable[str]) -> Origins:
     if not markers:
         return origins
     return Origins(
-        replace(it, excluded_markers=tuple(sorted(markers.union(it.excluded_markers))))
+        replace(it, excluded_markers=tuple(sorted(_merge_excluded_markers(it, markers))))
         if isinstance(it, InputColumn)
         else it
         for it in origins
     )
+
+
+def _merge_excluded_markers(column: InputColumn, markers: set[str]) -> set[str]:
+    """Add to `column.excluded_markers` the `markers` that its steps map to one of `markers`."""
+    return {
+        text
+        for text in markers
+        if any(
+            set(map(str.lower, apply_steps(column, it))) <= markers for it in (text.upper(), text)
+        )
+    }.union(column.excluded_markers)
+
+
+def _shift_exclusions(exclusions: Exclusions, siblings: list[Columns]) -> Exclusions:
+    """Convert indexes of an operator's inputs to indexes of the child after `siblings`."""
+    for sibling in siblings:
+        exclusions = Exclusions(
+            (index - len(sibling), text)
+            for index, text in exclusions
+            if sibling is not None and index >= len(sibling)
+        )
+    return exclusions
 
 
 def _select_markers(texts: Iterable[str]) -> set[str]:
@@ -174,8 +206,34 @@ def _find_markers_with_result(condition: Node, result: bool) -> Exclusions:
         for argument in arguments
         for variable, constant in ((subject, argument), (argument, subject))
         if (index := _get_input_index(variable)) is not None
-        for text in _select_markers(list_constants(constant))
+        for text in _select_matched_markers(variable, list_constants(constant))
     )
+
+
+def _select_matched_markers(node: Node, constants: list[str]) -> set[str]:
+    """Return the markers in `constants` that `node` maps to a constant. `left(x, 3)` cuts NULL."""
+    folded_constants = set(map(str.lower, constants))
+    if get_function_name(node) in ("lower", "lcase"):  # The constant 'null' also matches NULL.
+        constants = [*constants, *map(str.upper, constants)]
+    return {
+        it.lower()
+        for it in constants
+        if _select_markers([it]) and _transform_marker(node, it).lower() in folded_constants
+    }
+
+
+def _transform_marker(node: Node, text: str) -> str:
+    """Return the result of `node`, which `_get_input_index` accepts, for the input `text`."""
+    if _is_nullif(node):
+        return _transform_marker(node["else_expr"], text)
+    operand, function = next(iterate_operands(node), None), get_function_name(node)
+    text = _transform_marker(operand, text) if operand else text
+    if not _MARKER_PRESERVING_FUNCTION.fullmatch(function):
+        return text
+    results = derive_origins(node, [Origins([text])], Origins())
+    if Computed.TEXT in results:  # An argument is computed, as in `replace(x, chr(13), '')`.
+        return "" if function.startswith(("left", "substr")) else text
+    return "".join(map(str, results))
 
 
 def _find_nulled_markers(node: Node) -> Exclusions:

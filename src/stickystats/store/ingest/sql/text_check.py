@@ -33,6 +33,7 @@ from stickystats.store.ingest.sql.text_formats import (
     has_dates,
     has_times,
     is_number_changed,
+    is_short_range,
     label_date_fields,
 )
 from stickystats.store.ingest.sql.text_order import concatenate_timestamps, is_order_safe
@@ -81,6 +82,13 @@ _IDENTIFIER_NAME = re.compile(r"(.*_)?(id|key|mrn)")
 _ROUNDED_KEY = re.compile(r"\d([.,]\d+)?E\+\d\d")
 # Excel rounds an integer of 12 digits or more, and a float one of 16 or more.
 _ROUNDED_INTEGER = r"-?\d([.,]\d{0,5})?E\+1[1-4]|-?\d([.,]\d+)?[eE]\+?1[5-8]|-?(9\d{15}|\d{17,})\.0"
+# R and Go also write exact integers with an exponent, but beside values that have all their digits.
+_SHORT_MANTISSA_QUERY = r"""
+    FROM texts WHERE regexp_full_match(value, '(?i)-?\d[.,](\d{4,}e\+\d+|\d{2,}e\+0?1[1-9])')
+        AND try_cast(split_part(value, '+', 2) AS INT) >= (
+            SELECT max(length(regexp_replace(value, '[eE].*|\.0$|\D', '', 'g'))) FROM texts)
+"""
+_DIGIT_KEEPING_STEP = re.compile(r"regexp_replace.*(\[\^|\\D)")
 _NUMBER_CLEANING_STEP = re.compile(r"regexp_replace.*\[\^[^]]*\.")
 _FORMATTED_FLOAT = re.compile(r"\d[.,]\d+[eE]\+?(\d\d?)")
 _NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
@@ -152,15 +160,19 @@ class TextChecker:
         if use.kind in ("equality", "pattern") and any(map(_SHORT_ICD_9_CODE.search, use.literals)):
             self._check_leading_zeros(columns)
 
+    def _is_identifier(self, column: InputColumn) -> bool:
+        name = spelling.fold_name(column.name)
+        return name == self._key_name or bool(_IDENTIFIER_NAME.fullmatch(name))
+
     def _check_rounded_identifiers(self, use: TextUse) -> None:
         """`parse_integer` would expand `1.23457E+11` into an identifier that joins no row."""
         for column in get_input_columns(use.origins):
-            name = spelling.fold_name(column.name)
-            is_identifier = name == self._key_name or _IDENTIFIER_NAME.fullmatch(name)
+            is_identifier = self._is_identifier(column)
             if not is_identifier or all(map(_INTEGER.fullmatch, self._facts.get_examples(column))):
                 continue
             query = "FROM texts WHERE regexp_full_match(value, $pattern)"
-            if row := self._facts.query_texts(query, [column], pattern=_ROUNDED_INTEGER):
+            row = self._facts.query_texts(query, [column], pattern=_ROUNDED_INTEGER)
+            if row := row or self._facts.query_texts(_SHORT_MANTISSA_QUERY, [column]):
                 raise LoadError(
                     f"column {column.name!r} of {column.view} has the identifier {row[0]!r}, but "
                     "the export may have rounded it; export the column with all its digits"
@@ -174,7 +186,7 @@ class TextChecker:
             examples = self._facts.get_examples(replace(column, steps=column.steps[:-1]))
             dates = sorted(filter(get_date_format, examples))
             if len({len(spelling.remove_time(it)) for it in dates}) < 2:
-                continue
+                dates = _list_dates_with_varying_hour_width(dates)
             last_step = replace(column, steps=column.steps[-1:])
             dates_by_fields = {}
             for text in dates:
@@ -200,7 +212,15 @@ class TextChecker:
         """Removing a unit must not remove a decimal comma or a sign, as `[^0-9.]` does."""
         for column in (it for it in get_input_columns(use.origins) if it.steps):
             is_date = self._has_dates([column])
-            for text in sorted(self._facts.get_examples(column.remove_steps())):
+            examples = self._facts.get_examples(column.remove_steps())
+            is_cleaned = any(map(_NUMBER_CLEANING_STEP.search, column.steps))
+            # `[^0-9]` also cleans identifiers such as `12-345`, which have one shape.
+            may_have_ranges = (
+                any(map(_DIGIT_KEEPING_STEP.search, column.steps))
+                and not self._is_identifier(column)
+                and len(set(map(get_shape, filter(spelling.has_digit, examples)))) > 1
+            )
+            for text in sorted(examples):
                 results = apply_steps(column, text)
                 is_part = len(results) == 1 and get_date_format(min(results)) is None
                 if (
@@ -214,7 +234,7 @@ class TextChecker:
                     advice = "keep its sign and separators, and use parse_number"
                 elif (
                     not is_date
-                    and any(map(_NUMBER_CLEANING_STEP.search, column.steps))
+                    and (is_cleaned or (may_have_ranges and is_short_range(text)))
                     and are_numbers_concatenated(text, results)
                 ):
                     advice = "extract one number with its exponent, and use parse_number"
@@ -508,6 +528,16 @@ class TextChecker:
         dated = [it for it in columns if any(map(_needs_date_order, self._facts.get_examples(it)))]
         orders = self._inference.list_date_orders(Origins(dated))
         return len(orders) > 1 and (None in orders or len(set(orders)) > 1)
+
+
+def _list_dates_with_varying_hour_width(dates: list[str]) -> list[str]:
+    """Return two of `dates` whose shapes differ only in the width of the hour, or none."""
+    dates_by_shape = {get_shape(it): it for it in dates}
+    for shape, text in dates_by_shape.items():
+        padded_shape = re.sub(r"(?<=[ T])0:", "00:", shape)
+        if padded_shape != shape and padded_shape in dates_by_shape:
+            return [text, dates_by_shape[padded_shape]]
+    return []
 
 
 def _check_formatted_numbers(use: TextUse) -> None:

@@ -32,6 +32,7 @@ DATE_MARKER = re.compile(f"(?i){ZERO_DATE.pattern}|{COMPACT_ZERO_DATE}|{SENTINEL
 
 _QUANTITY = re.compile(r"\W*\d[\d.,]*(\D*| \D\S*)")  # Such as `<5`, `$12` and `9.5 mg`.
 _RANGE_OR_EXPONENT = re.compile(r"\D*(\d[\d.]*) ?(?:[eE][-+]?|[-/:]|to) ?(\d[\d.]*)\D*")
+_SHORT_RANGE = re.compile(r"\W*(0|[1-9]\d{0,2}) ?(?:-|to) ?([1-9]\d{0,2})\D*")
 _NUMBER_WITH_UNIT = re.compile(r"(?:[A-Z]{3} )?[^\w.,-]*(-?\d+([.,]\d+)*)([^\d.,]*| \D\S*)")
 
 
@@ -97,6 +98,12 @@ def are_numbers_concatenated(text: str, results: Collection[str]) -> bool:
     """Return whether `text` is a range or has an exponent, and a result joins its two numbers."""
     match = _RANGE_OR_EXPONENT.fullmatch(text)
     return match is not None and match[1] + match[2] in results
+
+
+def is_short_range(text: str) -> bool:
+    """Return whether `text` is like `5-10`, and unlike a postal code or a telephone number."""
+    match = _SHORT_RANGE.fullmatch(text)
+    return match is not None and int(match[1]) < int(match[2])
 
 
 def is_number_changed(text: str, results: Collection[str]) -> bool:

@@ -87,6 +87,7 @@ _NULL_PRESERVING_NODES = ("BOUND_REF", "OPERATOR_CAST")
 _NULL_PRESERVING_FUNCTION = re.compile(r"_parse_\w+|[lr]?trim|lower|upper|replace|(try_)?strptime")
 _CODE_LITERAL = re.compile(r"(?<![\\\w{])([A-Za-z]\d[\d\[]|[1-9]\d\d(\\?\.\??)?\d)")  # E11, 250.0
 _MISSING_VALUE_CODE = re.compile(r"\b(999|8888)[\d.]*")
+_REFERENCE = re.compile(r'"index": \d+|BOUND_COLUMN_REF')  # In a result of `format_expression`.
 _ROW_SENSITIVE_AGGREGATE = re.compile(r"f?sum|count(_star)?|f?avg|mean|median")
 _REINDEXING_ALTERATIONS = ("REMOVE_COLUMN", "RENAME_TABLE")
 _WRITING_OPERATORS = ("INSERT", "UPDATE", "MERGE_INTO")
@@ -305,11 +306,8 @@ class PlanTracer:
             comparison["excludes_matches"] = True
         if child := _find_marker_independent_child(node):
             child["ignores_markers"] = True
-        for child in node["children"] if kind == "OPERATOR_COALESCE" else ():
-            while child["type"] == "OPERATOR_CAST":
-                child = next(iterate_operands(child))
-            if get_function_name(child) == "try_strptime":
-                child["has_alternative"] = True
+        if kind == "OPERATOR_COALESCE":
+            _merge_coalesced_formats(node)
         _share_time_formats(node)
         operands = []
         if kind == "BOUND_REF":
@@ -406,6 +404,7 @@ class PlanTracer:
         self._add_null_safe_comparison(kind, operands)
         if function.endswith("strptime") and (formats := list_constants(node["children"][1])):
             name = "" if "has_alternative" in node else function
+            formats = node.get("coalesced_formats", formats)
             if "case_formats" in node:
                 name, formats = "CASE", node["case_formats"]
             self._uses.append(
@@ -557,6 +556,27 @@ def _get_default_origins(column: Node) -> Origins:
     if default["type"] != "VALUE_CONSTANT":
         return Origins([Computed.TEXT])
     return Origins(list_text_constants([default, default.get("literal", {}).get("text")]))
+
+
+def _merge_coalesced_formats(node: Node) -> None:
+    """The `strptime` calls on one text in the `coalesce` `node` are checked as one format list."""
+    children = list(map(_remove_casts, node["children"]))
+    calls_by_subject: dict[str, list[Node]] = {}
+    for child in children:
+        if get_function_name(child).endswith("strptime") and list_constants(child["children"][1]):
+            calls_by_subject.setdefault(format_expression(child["children"][0]), []).append(child)
+    for subject, calls in calls_by_subject.items():
+        formats = [text for it in calls for text in list_constants(it["children"][1])]
+        others = "".join(format_expression(it) for it in children if it not in calls)
+        shared_references = set(_REFERENCE.findall(subject)) & set(_REFERENCE.findall(others))
+        for call in calls:
+            call["coalesced_formats"] = formats
+            if shared_references:  # Another operand may parse the text that `formats` reject.
+                call["has_alternative"] = True
+
+
+def _remove_casts(node: Node) -> Node:
+    return _remove_casts(next(iterate_operands(node))) if node["type"] == "OPERATOR_CAST" else node
 
 
 def _share_time_formats(node: Node) -> None:
