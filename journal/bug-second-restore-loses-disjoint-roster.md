@@ -29,3 +29,6 @@ without a repair, and let a second restore lose the override. The repair activat
 roster that only the latest lost entries had, and reports a conflict. An override that leaves no new roster in any view,
 such as a withdrawal, is still missed. In that tester's 485 random histories, the fix corrected 44 results and made 9 wrong.
 It is kept, since the old bug needed only one rollback and the runbook's own procedure.
+
+That preference at first also counted the view of a site that was down at the backup, and so chose a wrong roster in 29 of
+another tester's 600 histories with one rollback. Such a view no longer counts, and all 600 are right.

@@ -192,6 +192,25 @@ def test_later_one_of_conflicting_lost_rosters_is_recovered(coordinator):
     assert get_roster_ids(coordinator) == expected_roster_ids
 
 
+@pytest.mark.parametrize("membership", ["dropped", "proposed"])
+def test_site_that_is_down_at_a_backup_of_old_disks_overrides_no_roster(coordinator, membership):
+    coordinator.change_roster(SITES[0])
+    with coordinator.roll_back_on_exit(is_restore=False, silent_site=SITES[2], is_cold_start=True):
+        if membership == "dropped":
+            coordinator.change_roster(SITES[2])
+            coordinator.request_release(PROBE_QUERIES[0])
+        coordinator.change_roster(SITES[1])
+        coordinator.request_release(PROBE_QUERIES[0])
+        if membership == "proposed":
+            coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[1:]))
+            coordinator.approve_offers(SITES[2])
+        expected_roster_ids = get_roster_ids(coordinator)
+    restore_current_state(coordinator)
+    for site in SITES:
+        coordinator.recover_history(site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both proposals have one roster id")
 def test_disjoint_roster_is_recovered_if_the_backup_has_its_withdrawal(coordinator):
     coordinator.change_roster(SITES[0])
@@ -200,6 +219,20 @@ def test_disjoint_roster_is_recovered_if_the_backup_has_its_withdrawal(coordinat
     coordinator.change_roster(SITES[0])
     with coordinator.roll_back_on_exit():
         replace_all_sites(coordinator)
+        expected_roster_ids = get_roster_ids(coordinator)
+    for site in SITES:
+        coordinator.recover_history(site)
+    assert get_roster_ids(coordinator) == expected_roster_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site's view records a withdrawal")
+def test_withdrawal_that_a_second_restore_loses_overrides_the_lost_roster(coordinator):
+    coordinator.change_roster(SITES[0])
+    with coordinator.roll_back_on_exit():
+        replace_all_sites(coordinator)
+    with coordinator.roll_back_on_exit():
+        coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[:2]))
+        coordinator.change_roster(SITES[0])
         expected_roster_ids = get_roster_ids(coordinator)
     for site in SITES:
         coordinator.recover_history(site)

@@ -206,7 +206,9 @@ class DatasetRecovery:
         """A roster change that the latest rollback lost overrides those that earlier ones lost."""
         if (rollback := self._state.rollback) is None:
             return []
-        views = filter(None, (site.datasets.get(name) for site in self._state.sites.values()))
+        # A new roster id at one of `unreported_sites` can be from an earlier rollback's entries.
+        sites = self._state.sites.keys() - rollback.unreported_sites
+        views = filter(None, (self._state.sites[site].datasets.get(name) for site in sites))
         if all(item in rollback.known_roster_ids for view in views for item in view.roster_ids):
             return rollback.obsolete_roster_ids
         proposed_ids = self._state.datasets[name].list_proposed_roster_ids()

@@ -307,6 +307,7 @@ class Rollback(msgspec.Struct):
     changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
     removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
     known_roster_ids: list[bytes] = []  # In a view or a proposal before the lost entries.
+    unreported_sites: list[str] = []  # Those whose views then predated an earlier rollback.
 
 
 class ColdStart(msgspec.Struct):

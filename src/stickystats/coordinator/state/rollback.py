@@ -47,6 +47,7 @@ def record_rollback(state: CoordinatorState) -> None:
     approved_ids = {roster_id for view in views for roster_id in view.roster_ids}
     proposed_ids = [dataset.list_proposed_roster_ids() for dataset in state.datasets.values()]
     state.rollback.known_roster_ids = sorted(approved_ids.union(*proposed_ids))
+    state.rollback.unreported_sites = list(state.outdated_sites)
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
