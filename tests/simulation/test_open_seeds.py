@@ -8,3 +8,8 @@ from tests.simulation.runner import run_seeds
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deferred charge withholds quota")
 def test_commit_that_a_drop_ends_after_a_rollback_causes_no_refusal():
     assert run_seeds([1407337])[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the settings name different rosters")
+def test_restore_keeps_a_pooled_setting_that_was_repeated_after_a_drop():
+    assert run_seeds([1815584])[1] == []
