@@ -39,3 +39,8 @@ The tester showed the first five on a cluster, where 0.5.0 gave the right counts
 
 Still refused: a marker that `UPDATE`, `DELETE` or a filter after a CTE removes, since `ExclusionTracer` does not trace
 them. These and the other open refusals are expected failures in `test_sql_open_conversions.py`.
+
+**Regressions.** Another independent tester (a model) found two, both fixed. Treating a numeric `try_cast` as the removal of
+every marker also exempted a separate `IS NOT NULL`, which released 20 for 10. A `CASE` whose branches cast their
+`try_strptime` was refused. Five rarer refusals, and a `CASE` that selects the wrong format of the year, are expected failures.
+A small OMOP load took 16 s of CPU time instead of 11 s, in one run each on busy cores.

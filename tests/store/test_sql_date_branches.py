@@ -31,3 +31,11 @@ def test_case_without_a_two_digit_year_format_is_refused(tmp_path):
     sql = FLAG_QUERY.format(CASE_CONDITION.format("%m/%d/%Y", "%m/%d/%Y %H:%M"))
     with pytest.raises(LoadError, match="century"):
         load_query(tmp_path, sql, create_table(["01/15/24", "01/15/24 08:30"]), ())
+
+
+@pytest.mark.parametrize("alternative", ["try_strptime(v, '%m/%d/%Y')::DATE", "parse_date(v)"])
+def test_case_with_a_branch_for_dates_without_times_loads(tmp_path, alternative):
+    branch = "WHEN len(v) > 10 THEN try_strptime(v, '%m/%d/%Y %H:%M')::DATE"
+    sql = FLAG_QUERY.format(f"year(CASE {branch} ELSE {alternative} END) = 2024")
+    files = create_table(["01/15/2024", "01/15/2024 08:30"])
+    assert load_query(tmp_path, sql, files, ()) == [1, 1]

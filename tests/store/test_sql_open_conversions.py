@@ -152,3 +152,39 @@ def test_aggregate_that_ignores_a_subtotal_loads(tmp_path, aggregate):
     assert load_query(
         tmp_path, sql, {"t.csv": "id,ward,v\n1,North,1\n1,South,7\n1,Total,8\n"}, ()
     ) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the check rejects a correct conversion")
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("nullif(substr(v, strpos(v, ':') + 1), 'NULL') IS NOT NULL", ["ICD:E11", "NULL"]),
+        ("left(v, 3) NOT IN ('NUL', 'NULL')", ["E11.9", "NULL"]),
+        (
+            "year(left(v, 19)::TIMESTAMP) = 2024",
+            ["2024-01-05 8:30:00.000", "2023-01-05 10:30:00.000"],
+        ),
+        (
+            "year(coalesce(try_strptime(v, '%Y-%m-%d %H:%M:%S.%n')::DATE, "
+            "try_strptime(v, '%Y-%m-%d')::DATE)) = 2024",
+            ["2024-01-05 12:00:00.1234567", "9999-12-31"],
+        ),
+    ],
+)
+def test_correct_substring_or_nanosecond_format_loads(tmp_path, condition, values):
+    assert load_query(tmp_path, FLAG_QUERY.format(condition), create_table(values), ()) == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a parsed key is not traced as unique")
+def test_any_value_grouped_by_a_parsed_unique_key_loads(tmp_path):
+    sql = "SELECT parse_integer(id) AS id, if(any_value(v) = 'Y', 1, 0) AS x FROM t GROUP BY 1"
+    assert load_query(tmp_path, sql, create_table(["Y", "NULL"]), ()) == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a CASE's condition is not checked")
+def test_case_that_selects_the_wrong_year_format_is_refused_or_correct(tmp_path):
+    sql = FLAG_QUERY.format(
+        "year(if(len(v) > 7, strptime(v, '%m/%d/%Y'), strptime(v, '%m/%d/%y'))) = 2024"
+    )
+    with suppress(LoadError):
+        assert load_query(tmp_path, sql, create_table(["12/15/24", "1/5/2024"]), ()) == [1, 1]

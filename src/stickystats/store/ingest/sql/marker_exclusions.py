@@ -106,16 +106,17 @@ class ExclusionTracer(PlanTracer):
     def _trace_expression(self, node: Any, inputs: Columns) -> Origins:
         if not isinstance(node, dict):
             return super()._trace_expression(node, inputs)
-        matched = Exclusions()
+        matched = named = Exclusions()
         for check in node.get("case_checks", ()):
             self._add_exclusions(check, matched)
             condition = check["when_expr"]
             self._add_exclusions(check["then_expr"], _find_markers_with_result(condition, False))
             matched |= _find_markers_with_result(condition, True)
+            named |= _find_markers_with_result(condition, True, include_casts=False)
             self._add_exclusions(node["else_expr"], matched)
         for condition in (it["when_expr"] for it in node.get("case_checks", ())):
             if _is_missing_value_test(condition):
-                self._add_exclusions(condition, matched)  # A later branch gets the marker.
+                self._add_exclusions(condition, named)  # A later branch gets the marker.
         exclusions = self._get_exclusions(node).union(
             _find_markers_with_result(node, True),
             _find_markers_with_result(node, False),
@@ -179,18 +180,26 @@ def _apply_exclusions(columns: Columns, exclusions: Exclusions) -> Columns:
     ]
 
 
-def _find_markers_with_result(condition: Node, result: bool) -> Exclusions:
-    """Return the markers that `condition` names, and for which it is `result` in every row."""
+def _find_markers_with_result(
+    condition: Node, result: bool, include_casts: bool = True
+) -> Exclusions:
+    """Return the markers that `condition` names, and for which it is `result` in every row.
+
+    `include_casts` adds those that a numeric `try_cast` gives the same result as NULL.
+    """
     kind = str(condition.get("type"))
     if kind == "OPERATOR_NOT":
-        return _find_markers_with_result(condition["children"][0], not result)
+        return _find_markers_with_result(condition["children"][0], not result, include_casts)
     if kind == _NULL_TESTS_BY_RESULT[not result]:
-        return _find_nulled_markers(condition["children"][0])
+        return _find_nulled_markers(condition["children"][0], include_casts)
     if kind in ("CONJUNCTION_AND", "CONJUNCTION_OR"):
         children = condition["children"]
-        markers = [_find_markers_with_result(it, result) for it in children]
+        requires_all = result != (kind == "CONJUNCTION_OR")  # Every child must have that result.
+        if requires_all and any(it["type"] == _NULL_TESTS_BY_RESULT[result] for it in children):
+            include_casts = False
+        markers = [_find_markers_with_result(it, result, include_casts) for it in children]
         exclusions = Exclusions().union(*markers)
-        if result != (kind == "CONJUNCTION_OR"):  # Every child must have that result.
+        if requires_all:
             for child, child_markers in zip(children, markers, strict=True):
                 if child["type"] == _NULL_TESTS_BY_RESULT[result]:
                     tested_index = _get_input_index(child["children"][0])
@@ -236,16 +245,17 @@ def _transform_marker(node: Node, text: str) -> str:
     return "".join(map(str, results))
 
 
-def _find_nulled_markers(node: Node) -> Exclusions:
+def _find_nulled_markers(node: Node, include_casts: bool) -> Exclusions:
     """Return the markers for which `node`, a `try_cast` or a nested `nullif`, is NULL."""
     if node["type"] == "OPERATOR_CAST" and _NUMERIC_TYPE.search(get_type(node)["id"]):
         index = next(iterate_operands(node)).get("index")
         texts = (it for it in COMMON_NULL_TOKENS if "nan" not in it)  # NaN is a valid DOUBLE.
-        return Exclusions((index, it) for it in texts if index is not None)
+        return Exclusions((index, it) for it in texts if include_casts and index is not None)
     if not _is_nullif(node):
         return Exclusions()
-    matches = (_find_markers_with_result(it["when_expr"], True) for it in node["case_checks"])
-    return _find_nulled_markers(node["else_expr"]).union(*matches)
+    conditions = (it["when_expr"] for it in node["case_checks"])
+    matches = (_find_markers_with_result(it, True, include_casts) for it in conditions)
+    return _find_nulled_markers(node["else_expr"], include_casts).union(*matches)
 
 
 def _is_missing_value_test(node: Node) -> bool:

@@ -581,11 +581,13 @@ def _remove_casts(node: Node) -> Node:
 
 def _share_time_formats(node: Node) -> None:
     """A CASE that chooses among formats for one text is checked with all of them, `%y` first."""
-    branches = [
-        *(it["then_expr"] for it in node.get("case_checks", ())),
-        node.get("else_expr") or {},
-    ]
+    results = [*(it["then_expr"] for it in node.get("case_checks", ())), node.get("else_expr")]
+    branches = [_remove_casts(it) for it in results if it]
     calls = [it for it in branches if get_function_name(it).endswith("strptime")]
+    for call in calls:
+        others = "".join(format_expression(it) for it in branches if it not in calls)
+        if set(_REFERENCE.findall(format_expression(call))) & set(_REFERENCE.findall(others)):
+            call["has_alternative"] = True  # Another branch may parse the text that it rejects.
     formats = {text for it in calls for text in list_constants(it["children"][1])}
     if (
         len(calls) > 1
