@@ -6,7 +6,7 @@
 restored from an earlier backup. A drop superseded the attempt, and the coordinator's log declared it void, so the site never
 charged it again.
 
-**State.** No fix was tried. It is a concealed rollback, as in `docs/guarantees.md`: the site has lost its own record, and
+**State.** No fix was tried. It is a case of a coordinator that conceals lost charges: the site has lost its own record, and
 its restore has no other source than the coordinator, which could as well omit the attempt.
 
 **Test.** `test_restored_site_is_charged_for_a_cheating_coordinators_unlogged_commit` in `tests/simulation/test_open_seeds.py`
