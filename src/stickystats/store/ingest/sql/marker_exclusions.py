@@ -7,6 +7,7 @@ from typing import Any
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.store.ingest.sql.origins import (
+    NUMERIC_TYPE,
     Computed,
     InputColumn,
     Node,
@@ -27,7 +28,6 @@ from stickystats.store.ingest.sql.text_uses import Columns, PlanTracer
 
 Exclusions = frozenset[tuple[int, str]]  # An input's index, and a marker in lower case.
 
-_NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _ANY_INDEX = -1  # Below a lateral function, references have no index.
 LIST_SEARCH = re.compile(r"(list_|array_)?(contains|has)")
 # The tests of a text against an equal constant, by their result.
@@ -247,7 +247,7 @@ def _transform_marker(node: Node, text: str) -> str:
 
 def _find_nulled_markers(node: Node, include_casts: bool) -> Exclusions:
     """Return the markers for which `node`, a `try_cast` or a nested `nullif`, is NULL."""
-    if node["type"] == "OPERATOR_CAST" and _NUMERIC_TYPE.search(get_type(node)["id"]):
+    if node["type"] == "OPERATOR_CAST" and NUMERIC_TYPE.search(get_type(node)["id"]):
         index = next(iterate_operands(node)).get("index")
         texts = (it for it in COMMON_NULL_TOKENS if "nan" not in it)  # NaN is a valid DOUBLE.
         return Exclusions((index, it) for it in texts if include_casts and index is not None)

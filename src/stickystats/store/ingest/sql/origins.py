@@ -12,6 +12,7 @@ import duckdb
 
 Node = dict[str, Any]
 
+NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 OPERAND_FIELDS = ("left", "right", "input", "lower", "upper", "expression", "child")
 
 # These return some of their arguments' texts unchanged.

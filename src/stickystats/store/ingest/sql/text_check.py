@@ -13,6 +13,7 @@ from stickystats.store.ingest.keys import BYTES_LITERAL
 from stickystats.store.ingest.sql.facts import InputFacts
 from stickystats.store.ingest.sql.inference import QueryInference
 from stickystats.store.ingest.sql.origins import (
+    NUMERIC_TYPE,
     Computed,
     InputColumn,
     Origins,
@@ -91,7 +92,6 @@ _SHORT_MANTISSA_QUERY = r"""
 _DIGIT_KEEPING_STEP = re.compile(r"regexp_replace.*(\[\^|\\D)")
 _NUMBER_CLEANING_STEP = re.compile(r"regexp_replace.*\[\^[^]]*\.")
 _FORMATTED_FLOAT = re.compile(r"\d[.,]\d+[eE]\+?(\d\d?)")
-_NUMERIC_TYPE = re.compile("INT(EGER)?$|FLOAT|DOUBLE|DECIMAL")
 _CAST_EXAMPLES = {
     Computed.INTEGER: "7",
     Computed.FRACTION: "7.5",
@@ -111,7 +111,7 @@ class TextChecker:
     def check_use(self, use: TextUse) -> None:
         """Raise LoadError unless `use` gives the same result as on parsed values."""
         is_parsed = use.kind in ("integer", "decimal")
-        if is_parsed or _NUMERIC_TYPE.search(get_element_type(use.target_type or {"id": ""})["id"]):
+        if is_parsed or NUMERIC_TYPE.search(get_element_type(use.target_type or {"id": ""})["id"]):
             self._check_cleaned_numbers(use)
         if use.kind in ("integer", "strptime") and use not in self._checked_uses:
             self._checked_uses.append(use)
