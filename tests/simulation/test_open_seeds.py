@@ -18,3 +18,8 @@ def test_restore_keeps_a_pooled_setting_that_was_repeated_after_a_drop():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no log has the lost commit")
 def test_restored_site_is_charged_for_a_cheating_coordinators_unlogged_commit():
     assert run_seeds([1827118])[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the attempt is not recorded as void")
+def test_restored_and_dropped_site_is_not_charged_for_an_uncommitted_attempt():
+    assert run_seeds([1908297])[1] == []
