@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 LEADER_NONCE_BYTES = 8
 NETWORK_DIGEST_BYTES = 32  # Every encoded `NetworkSnapshot` is longer.
 VOTE_SIGNATURE_BYTES = 16
+SHORT_DIGEST_BYTES = 16
 MAX_BATCH_ATTEMPTS = 256
 MAX_BODY_BYTES = 16 * 2**20  # Of a call, once it is decompressed.
 MAX_SEALED_BYTES = 1_000_000  # Fits the largest release under the largest roster.
@@ -34,6 +35,7 @@ MAX_REVOCATION_IDS = 16_384  # The coordinator and every site keep this many of 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+ShortDigest = Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)]
 # One statistic id per definition, or none if a site draws the definitions themselves.
 RestrictedIds = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
 AttemptNumbers = Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
@@ -70,6 +72,16 @@ class Position(Message, frozen=True):
     sequence: Number
     chain_hash: Digest
     signature: Digest
+
+
+class LogPosition(Message, frozen=True):
+    """A point in the coordinator's hash-chained log. Only it can make or check `signature`."""
+
+    epoch: Number
+    fence_id: ShortDigest  # New at each cold start and each epoch.
+    sequence: Number
+    chain_hash: ShortDigest
+    signature: ShortDigest = b""
 
 
 class NetworkSnapshot(Message, frozen=True):
@@ -196,6 +208,35 @@ class Prepare(Message, frozen=True, tag=1):
         return tuple([request.attempt for request in self.requests])
 
 
+class EarlierPayer(Message, frozen=True):
+    """`analyst` pays for a draw at `sites`, since that analyst's attempt was decided first."""
+
+    analyst: Name
+    statistic_id: Digest  # As drawn; see `Restriction`.
+    sites: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_MEMBERS)]  # Empty for all.
+
+
+class Decision(Message, frozen=True):
+    """What a site records with a commit, and returns after a rollback of the coordinator."""
+
+    payer: Name
+    earlier_payers: tuple[EarlierPayer, ...] = ()
+    # Each schema version and site count from which the release kept its definitions through a drop.
+    inherited_contexts: tuple[tuple[Number, Number], ...] = ()
+    signature: ShortDigest = b""  # The coordinator's, also over attempt number and release id.
+
+    def get_payer(self, site: str, statistic_id: bytes) -> str:
+        for earlier in self.earlier_payers:
+            if earlier.statistic_id == statistic_id and site in (earlier.sites or (site,)):
+                return earlier.analyst
+        return self.payer
+
+
+class CommitProof(Message, frozen=True):
+    cost: Amount  # What the commit added to the site's charges.
+    decision: Decision
+
+
 class Commit(Message, frozen=True, tag=2):
     dataset: Name
     attempts: AttemptNumbers  # Of one roster. The seal covers their releases in this order.
@@ -204,6 +245,7 @@ class Commit(Message, frozen=True, tag=2):
     # The coordinator replicas that get the sealed replies instead of the caller, a slice of the
     # sites each. They share the assembly of the documents.
     collectors: tuple[Name, ...] = ()
+    decisions: dict[Number, Decision] = msgspec.field(default_factory=dict)  # By attempt.
 
 
 def get_collector(collectors: tuple[str, ...], site: str) -> str:
@@ -233,6 +275,7 @@ class Call(Message, frozen=True, tag=1):
     call_id: CallId  # Never used for another body.
     transmission: Number  # Counts resends. The copies of one transmission are equal.
     body: bytes  # From `encode_body`: compressed once, for every site.
+    log_position: LogPosition | None = None  # A site with another `fence_id` ignores the call.
 
 
 REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
@@ -303,6 +346,10 @@ class Acknowledgement(Message, frozen=True, tag=2):
     cold_start_id: CallId = b""  # Set until the coordinator has checked itself against its sites.
     site_rollback_id: CallId = b""  # `Status.rollback_id` of the site's latest status.
     rollback_attempt: Number = 0  # The last attempt that started before `rollback_id` changed.
+    log_position: LogPosition | None = None
+    # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
+    replaced_position: LogPosition | None = None
+    open_attempts: tuple[Number, ...] | None = None  # Set until the site has confirmed the epoch.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -345,6 +392,9 @@ class Status(Message, frozen=True, tag=2):
     # Only during the coordinator's cold start. They can show that it lost an attempt's outcome.
     committed_attempts: tuple[Number, ...] = ()
     floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
+    log_position: LogPosition | None = None  # The latest in the site's log.
+    # Answers `Acknowledgement.open_attempts`, once the site has logged its `fence_id`.
+    commit_proofs: dict[Number, CommitProof] | None = None
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

@@ -23,6 +23,7 @@ from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.recovery import Recoveries
 from stickystats.coordinator.commit.recovery_run import LeaderServices
 from stickystats.coordinator.commit.rounds import Caller
+from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.commit.withheld_schemas import (
@@ -83,6 +84,7 @@ class Coordinator:
         self._group = group
         self._origin = origin
         self._genesis = genesis
+        self.signer = Signer(genesis)
         self._start_assembly = start_assembly
         self._get_time_ms = get_time_ms
         self._now_ms = 0.0

@@ -104,12 +104,15 @@ class Participant:
 
     def apply(self, command: bytes) -> None:
         entry = commands.decode_entry(command)
+        log_position = self.machine.state.log_position
         error = self.machine.apply(entry)
         if self.reporter is None or self._responder is None:
             return
         if isinstance(entry, commands.AttemptBatch):
             return self._responder.on_applied(entry)
-        if isinstance(entry, commands.ConfirmEvent):
+        if isinstance(entry, commands.RecordLogPosition):
+            if log_position is None or self.machine.state.is_fenced(log_position):
+                self.reporter.request_status()  # The coordinator waits for the new `fence_id`.
             return self.reporter.notify_waiters(self.machine)
         self.reporter.request_status()
         if isinstance(entry, commands.StewardAction) and entry.ticket in self._steward_callbacks:
@@ -201,9 +204,9 @@ class Participant:
             return
         self.reporter.receive(self.machine, message, self._now_ms)
         self._deliver_history_pages(self.reporter)
+        if entry := self.reporter.take_position_entry(self.machine, self._get_time_ms()):
+            self._propose(entry)
         self._save_revocations(message.revocation_ids)
-        if number := self.reporter.take_confirmed_event_number(self.machine):
-            self._propose(commands.ConfirmEvent(self._get_time_ms(), number))
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._responder.abort_closed_attempts(message.floors)
@@ -281,6 +284,7 @@ class Participant:
         # After a cold start, the `CheckCoordinator` of an acknowledgement must precede any vote.
         is_acknowledged = self.reporter is not None and self.reporter.acknowledgement is not None
         is_checked = is_acknowledged or not self.machine.state.is_cold_start_unchecked
+        is_checked &= not self.machine.state.is_fenced(call.log_position)
         if self.check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
@@ -337,9 +341,11 @@ class Participant:
         self._propose(commands.RecordRestore(self._get_time_ms(), cause, term))
 
     def _is_outdated(self, message: messages.Acknowledgement | messages.HistoryPage) -> bool:
-        """Return whether `message` may predate the coordinator's rollback id in this ledger."""
+        """Return whether `message` may predate this ledger's fence or rollback id."""
         if isinstance(message, messages.HistoryPage):
             return message.query_id not in self._history_callbacks
+        if self.machine.state.is_fenced(message.log_position, message.replaced_position):
+            return True
         known_ids = (message.rollback_id, message.site_rollback_id)
         return self.machine.state.coordinator_rollback_id not in known_ids
 

@@ -3,10 +3,13 @@
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Status
+from stickystats.protocol.messages import Acknowledgement, CommitProof, DatasetOffer, Status
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
+from stickystats.site.state.commands import RecordLogPosition
 from stickystats.site.state.machine import SiteMachine
 
 STATUS_INTERVAL_MS = 1000.0
@@ -25,7 +28,7 @@ class Reporter:
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
         self._lost_revocation_ids: tuple[bytes, ...] = ()
         self._cold_start_id = b""
-        self._proposed_event_number = 0
+        self._proposed_entry: RecordLogPosition | None = None
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
@@ -93,6 +96,8 @@ class Reporter:
                 if attempt.state == "committed"
             ),
             floors={name: dataset.floor for name, dataset in reported_datasets.items()},
+            log_position=state.log_position,
+            commit_proofs=self._find_commit_proofs(machine),
         )
 
     def receive(
@@ -117,13 +122,26 @@ class Reporter:
             return 0  # It still does, until the coordinator has logged the restore.
         return min(acknowledgement.event_number, machine.state.event_number)
 
-    def take_confirmed_event_number(self, machine: SiteMachine) -> int | None:
-        """Return an acknowledged number that the site's log lacks, once."""
+    def take_position_entry(self, machine: SiteMachine, time_ms: int) -> RecordLogPosition | None:
+        """Return what the site's log lacks of the latest acknowledgement, once."""
+        assert self.acknowledgement is not None
+        position, state = self.acknowledgement.log_position, machine.state
         number = self._get_acknowledged_event_number(machine)
-        if number <= max(self._proposed_event_number, machine.state.confirmed_event_number):
+        entry = RecordLogPosition(0, position, self.acknowledgement.replaced_position, number)
+        is_new = state.is_new_position(position) or number > state.confirmed_event_number
+        if not is_new or entry == self._proposed_entry:
             return None
-        self._proposed_event_number = number
-        return number
+        self._proposed_entry = entry
+        return replace(entry, time_ms=time_ms)
+
+    def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, CommitProof] | None:
+        """Return `None` until the fence is logged, since a delayed commit could still follow."""
+        acknowledgement, state = self.acknowledgement, machine.state
+        if acknowledgement is None or acknowledgement.open_attempts is None:
+            return None
+        if state.log_position is None or state.is_fenced(acknowledgement.log_position):
+            return None
+        return machine.ledger.commits.find_proofs(acknowledgement.open_attempts)
 
     def notify_waiters(self, machine: SiteMachine) -> None:
         """An event is confirmed once the site could prove its loss to a rolled-back coordinator."""

@@ -26,10 +26,10 @@ from stickystats.site.state.commands import (
     CommitAttempt,
     PrepareAttempt,
 )
+from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import DRIFT_REFUSAL
-from stickystats.site.state.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
@@ -44,6 +44,7 @@ class _PendingCall:
     call_id: bytes
     body: CallBody
     routes: dict[str, Route]  # By forwarder.
+    log_position: messages.LogPosition | None = None
     load: limits.Load = field(init=False)
     # In the order of the call. A job stands for its entry until the draws are computed.
     steps: list[_Step] = field(default_factory=list)
@@ -98,7 +99,7 @@ class Responder:
             except messages.DECODE_ERRORS as error:
                 return messages.log_decode_error(route.caller, call.body, error)
             self._attempt_count += len(body.attempts[1:])
-            pending = _PendingCall(call.call_id, body, routes)
+            pending = _PendingCall(call.call_id, body, routes, call.log_position)
             if isinstance(body, Prepare) and self._predates_restore(call):
                 # It can lack the signature of a lost yes vote, so each new vote is postponed.
                 return self._finish_call(pending)
@@ -178,7 +179,7 @@ class Responder:
             self.delegator.delegate_call(body, encoded_body, time_ms, self.now_ms, callback)
             return
         if isinstance(body, Commit):
-            pending.steps += _plan_commit(dataset, body, time_ms)
+            pending.steps += _plan_commit(self._machine.ledger, body, time_ms)
         else:
             entries = _plan_abort(dataset, body, time_ms)
             pending.steps += [replace(it, is_below_floor=pending.is_below_floor) for it in entries]
@@ -202,14 +203,17 @@ class Responder:
             pending.is_proposed = True
             if pending.is_repeat:
                 entries = tuple(replace(entry, is_repeat=True) for entry in entries)
-            self._propose(AttemptBatch(self._get_time_ms(), pending.call_id, entries))
+            self._propose(
+                AttemptBatch(self._get_time_ms(), pending.call_id, entries, pending.log_position)
+            )
         else:
             self._finish_call(pending)
 
     def _finish_call(self, pending: _PendingCall) -> None:
         call_id, body = pending.call_id, pending.body
         self._calls.pop(call_id, None)
-        if self._machine.is_serving and pending.routes:
+        is_fenced = self._machine.state.is_fenced(pending.log_position)
+        if self._machine.is_serving and pending.routes and not is_fenced:
             collectors = body.collectors if isinstance(body, Commit) else ()
             collector = messages.get_collector(collectors, self._machine.name)
             answer, position = self._get_answer(body), self._machine.audit.get_position()
@@ -220,14 +224,16 @@ class Responder:
     def _get_answer(self, body: CallBody) -> messages.Answer:
         dataset = self._machine.state.datasets.get(body.dataset)
         if isinstance(body, Prepare):
-            votes = _get_votes(dataset, body, self._machine.proofs)
+            votes = _get_votes(self._machine, dataset, body)
             return replace(votes, time_ms=max(0, self._get_time_ms()))
         if isinstance(body, Abort):
-            return _get_abort_outcomes(dataset, body)
-        # The shares of a batch leave only once all of it is charged.
-        if dataset is None or _get_states(dataset, body) != {"committed"}:
+            return _get_abort_outcomes(self._machine.ledger, dataset, body)
+        if dataset is None:
             return messages.NotPrepared()
-        sealed = self._sealer.seal_reply(self._machine.ledger, dataset, body)
+        # The shares of a batch leave only once all of it is charged.
+        if not (attempts := _find_attempts(self._machine.ledger, body, "committed")):
+            return messages.NotPrepared()
+        sealed = self._sealer.seal_reply(self._machine.ledger, dataset, body, attempts)
         self._sealed_bytes += messages.MAX_SEALED_BYTES if sealed is None else len(sealed)
         return messages.NotPrepared() if sealed is None else messages.Committed(sealed)
 
@@ -249,19 +255,20 @@ def _refuse_for_drift(step: _Step) -> _Step:
     return step
 
 
-def _get_states(dataset: Dataset, call: Commit) -> set[str]:
-    attempts = dataset.attempts
-    return {
-        attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
-        for number in call.attempts
-    }
+def _find_attempts(ledger: Ledger, call: Commit, *states: str) -> list[Attempt]:
+    """Return the attempts of `call`, or none unless each is in one of `states`."""
+    attempts = [ledger.find_attempt(call.dataset, number) for number in call.attempts]
+    matching = [attempt for attempt in attempts if attempt and attempt.state in states]
+    return matching if len(matching) == len(attempts) else []
 
 
-def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAttempt]:
-    if not _get_states(dataset, call) <= {"prepared", "committed"}:
-        return []
-    numbers = [number for number in call.attempts if dataset.attempts[number].state == "prepared"]
-    return [CommitAttempt(time_ms, call.dataset, number) for number in numbers]
+def _plan_commit(ledger: Ledger, call: Commit, time_ms: int) -> list[CommitAttempt]:
+    attempts = _find_attempts(ledger, call, "prepared", "committed")
+    return [
+        CommitAttempt(time_ms, call.dataset, number, call.decisions.get(number))
+        for number, attempt in zip(call.attempts, attempts, strict=False)
+        if attempt.state == "prepared"
+    ]
 
 
 def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttempt]:
@@ -281,14 +288,14 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
     return list(map(create_entry, filter(needs_entry, call.attempts)))
 
 
-def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
+def _get_votes(machine: SiteMachine, dataset: Dataset | None, call: Prepare) -> messages.Votes:
     if dataset is None:
         return messages.Votes(dict.fromkeys(call.attempts, UNKNOWN_DATASET_REFUSAL))
     refusals, postponed, void_predecessors, committed = {}, [], [], []
     signatures = [bytes(messages.VOTE_SIGNATURE_BYTES)] * len(call.requests)
     for index, request in enumerate(call.requests):
-        attempt = dataset.attempts.get(number := request.attempt)
-        if dataset.is_closed(number):
+        attempt = machine.ledger.find_attempt(call.dataset, number := request.attempt)
+        if attempt is None and dataset.is_closed(number):
             refusals[number] = CLOSED_REFUSAL
         elif attempt is None:
             postponed.append(number)
@@ -298,7 +305,7 @@ def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messag
             if attempt.refusal is not None:
                 refusals[number] = attempt.refusal
             else:
-                signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
+                signatures[index] = machine.proofs.sign_vote(number, attempt.draw_ids)
             if attempt.state == "committed" or number in dataset.in_doubt_draws:
                 committed.append(number)
             if request.supersedes and dataset.are_attempts_void(request.supersedes, number):
@@ -312,12 +319,14 @@ def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messag
     )
 
 
-def _get_abort_outcomes(dataset: Dataset | None, call: Abort) -> messages.Aborted:
+def _get_abort_outcomes(ledger: Ledger, dataset: Dataset | None, call: Abort) -> messages.Aborted:
     refunded, charged, in_doubt = [], [], []
     for number in call.attempts:
         if dataset is not None and number in dataset.in_doubt_draws:
             in_doubt.append(number)
-        elif dataset is not None and dataset.is_attempt_charged(number):
+        elif dataset is not None and (
+            dataset.is_attempt_charged(number) or ledger.commits.find_attempt(call.dataset, number)
+        ):
             charged.append(number)
         else:
             refunded.append(number)

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 import msgspec
 
 from stickystats.consensus.interface import Records
-from stickystats.protocol.messages import Position, encode
+from stickystats.protocol.messages import Decision, Position, encode
 from stickystats.site.state.model import SiteState
 
 AUDIT_PREFIX = b"a"
@@ -32,6 +32,7 @@ class AuditEvent(msgspec.Struct, array_like=True, frozen=True, gc=False):
     snapshot: str = ""
     definitions: tuple[bytes, ...] = ()
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
+    decision: Decision | None = None  # Of a commit. Versions up to 0.6.0 recorded none.
 
 
 decode_audit_event = msgspec.msgpack.Decoder(AuditEvent).decode
@@ -50,8 +51,11 @@ class AuditTrail:
 
     def append(self, event: AuditEvent) -> None:
         state = self._state
-        # Without its last field, an event has the bytes that earlier versions hashed.
-        encoded = encode(event if event.restricted_ids else msgspec.structs.astuple(event)[:-1])
+        fields = msgspec.structs.astuple(event)
+        if event.decision is None:
+            # Without its empty last fields, an event has the bytes that earlier versions hashed.
+            fields = fields[:-1] if event.restricted_ids else fields[:-2]
+        encoded = encode(fields)
         state.sequence += 1
         state.chain_hash = get_chain_hash(state.chain_hash, state.sequence, encoded)
         self._records.put(AUDIT_PREFIX + state.sequence.to_bytes(8), state.chain_hash + encoded)

@@ -8,6 +8,8 @@ import zstandard
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
     DatasetView,
+    Decision,
+    LogPosition,
     Message,
     Name,
     NumberRanges,
@@ -257,7 +259,7 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):
-    pass
+    decision: Decision | None = None
 
 
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
@@ -275,6 +277,7 @@ class AttemptBatch(Entry, frozen=True, tag=16):
 
     call_id: bytes
     entries: tuple[AnyAttemptEntry, ...]
+    log_position: LogPosition | None = None  # Of the call.
 
 
 class RecordSourceCheck(Entry, frozen=True, tag=6):
@@ -311,8 +314,16 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
     rollback_attempt: int = 0  # As in `Acknowledgement`.
 
 
+class RecordLogPosition(Entry, frozen=True, tag=70):
+    """Stores the positions of an `Acknowledgement`, unless it is fenced."""
+
+    log_position: LogPosition | None
+    replaced_position: LogPosition | None
+    event_number: int  # The latest of this site's events in the log up to `log_position`.
+
+
 class ConfirmEvent(Entry, frozen=True, tag=58):
-    """The coordinator has logged the event `number`, so one that lacks it was rolled back."""
+    """Only in logs of version 0.6.0."""
 
     number: int
 
@@ -346,6 +357,7 @@ AnyEntry = (
     | CheckPosition
     | RecordRestore
     | RecordColdStart
+    | RecordLogPosition
     | ConfirmEvent
     | CheckCoordinator
     | RecordHour

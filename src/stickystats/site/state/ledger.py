@@ -11,7 +11,14 @@ import msgspec
 
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
-from stickystats.protocol.messages import ABORTED, Refusal, ReleaseOrigin, encode
+from stickystats.protocol.messages import (
+    ABORTED,
+    CommitProof,
+    Decision,
+    Refusal,
+    ReleaseOrigin,
+    encode,
+)
 from stickystats.protocol.packing import unpack_values
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state import spending
@@ -23,6 +30,7 @@ from stickystats.site.state.commands import (
     RequestedDraw,
     RestoreCharges,
 )
+from stickystats.site.state.commits import Commits
 from stickystats.site.state.model import Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     DRIFT_REFUSAL,
@@ -105,6 +113,7 @@ class Ledger:
         self._state = state
         self._records = records
         self._audit = audit
+        self.commits = Commits(records)
         self._holder_counts: dict[bytes, int] = {}
         for dataset in state.datasets.values():
             for attempt in dataset.attempts.values():
@@ -112,6 +121,13 @@ class Ledger:
                     self._hold_draws(set(attempt.draw_ids))
             for draw_ids in dataset.in_doubt_draws.values():
                 self._hold_draws(draw_ids)
+
+    def find_attempt(self, dataset_name: str, number: int) -> Attempt | None:
+        """Return the attempt, unless it is unknown, or closed without a recorded commit."""
+        dataset = self._state.datasets[dataset_name]
+        if dataset.is_closed(number):
+            return self.commits.find_attempt(dataset_name, number)
+        return dataset.attempts.get(number)
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
@@ -269,7 +285,12 @@ class Ledger:
         if (attempt := _advance_attempt(dataset, entry.attempt, "commit")) is None:
             return
         cost = self._charge_draws(dataset, self._release_draws(attempt.draw_ids))
-        self._append_outcome("commit", entry.dataset, entry.attempt, attempt, cost, "")
+        name, number, decision = entry.dataset, entry.attempt, entry.decision
+        payer = "" if decision is None else decision.payer
+        self._append_outcome("commit", name, number, attempt, cost, "", payer, decision)
+        if decision is not None:
+            proof = CommitProof(format_amount(cost), decision)
+            self.commits.record_commit(name, number, attempt, proof)
         if entry.attempt in dataset.in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
 
@@ -285,7 +306,6 @@ class Ledger:
             and not entry.is_below_floor
             and self._state.rules_version
         ):
-            # The charge stays. A repair of the coordinator charges only the quota of `payer`.
             attempt.is_unpublished, detail = True, "the coordinator ended it after the commit"
             self._append_outcome(
                 UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail, entry.payer
@@ -540,8 +560,11 @@ class Ledger:
         attempt: Attempt,
         cost: int,
         detail: str,
-        analyst: str = "",
+        payer: str = "",
+        decision: Decision | None = None,
     ) -> None:
         time_ms, amount = self._state.time_ms, format_amount(cost)
         fields = (kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
-        self._audit.append(AuditEvent(*fields, analyst, restricted_ids=attempt.restricted_ids))
+        self._audit.append(
+            AuditEvent(*fields, payer, restricted_ids=attempt.restricted_ids, decision=decision)
+        )

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
-from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView, SiteEvent
+from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView, LogPosition, SiteEvent
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
@@ -62,8 +62,9 @@ class SiteMachine:
         state.time_ms = entry.time_ms
         match entry:
             case commands.AttemptBatch():
-                for item in entry.entries:
-                    self.apply(item)
+                if self._accept_log_position(entry.log_position):
+                    for item in entry.entries:
+                        self.apply(item)
             case commands.AttemptEntry() if not self.is_serving:
                 pass
             case commands.PrepareAttempt():
@@ -98,6 +99,10 @@ class SiteMachine:
                 self.administration.restoration.record_restore(entry)
             case commands.RecordColdStart() if state.key_check_value:
                 state.is_cold_start_unchecked = True
+            case commands.RecordLogPosition():
+                if self._accept_log_position(entry.log_position, entry.replaced_position):
+                    number = max(state.confirmed_event_number, entry.event_number)
+                    state.confirmed_event_number = number
             case commands.ConfirmEvent():
                 state.confirmed_event_number = max(state.confirmed_event_number, entry.number)
             case commands.CheckCoordinator():
@@ -123,6 +128,16 @@ class SiteMachine:
                     self.administration.apply(command)
                 state.rules_version = entry.rules_version
         return None
+
+    def _accept_log_position(
+        self, position: LogPosition | None, replaced_position: LogPosition | None = None
+    ) -> bool:
+        # The check runs in the log, because a call's scan can end after a new fence was logged.
+        if self.state.is_fenced(position, replaced_position):
+            return False
+        if self.state.is_new_position(position):
+            self.state.log_position = position
+        return True
 
     def _check_noise_key(self) -> None:
         if self.state.key_check_value not in (b"", self.key_check_value):

@@ -9,6 +9,7 @@ import msgspec
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.messages import (
     DatasetView,
+    LogPosition,
     NumberRanges,
     Policy,
     Position,
@@ -242,6 +243,25 @@ class SiteState(msgspec.Struct):
     is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
+    log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
+
+    def is_fenced(
+        self, position: LogPosition | None, replaced_position: LogPosition | None = None
+    ) -> bool:
+        """Return whether to ignore a message with `position`, which has another `fence_id`.
+
+        Its sender either predates a cold start or an epoch, or has not tested `log_position` yet.
+        """
+        stored = self.log_position
+        if position is None or stored is None:
+            return False
+        return position.fence_id != stored.fence_id and replaced_position != stored
+
+    def is_new_position(self, position: LogPosition | None) -> bool:
+        stored = self.log_position
+        if position is None or stored is None:
+            return position is not None
+        return position.fence_id != stored.fence_id or position.sequence > stored.sequence
 
     def get_dataset(self, name: str) -> Dataset:
         if name not in self.datasets:
