@@ -28,7 +28,7 @@ from stickystats.site.state.commands import (
 )
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.machine import SiteMachine
-from stickystats.site.state.model import Dataset
+from stickystats.site.state.model import Attempt, Dataset
 from stickystats.site.state.policy import DRIFT_REFUSAL
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
