@@ -44,8 +44,9 @@ def test_only_the_admitted_request_repeats(log, pattern, release_id):
     assert not log.requests
 
 
-def test_open_request_survives_the_replacement_of_its_sites(log, release_id):
+def test_decided_request_survives_a_drop(log, release_id):
     definitions = log.requests[release_id].definitions
-    log.change_roster([SPARE_SITE])
+    log.decide_release(release_id)
+    log.change_roster(SITES[:2])
     log.finish_roster_change()
     assert log.get_final_release(release_id).definitions == definitions

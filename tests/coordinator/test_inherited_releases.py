@@ -9,7 +9,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
 from stickystats.coordinator.state.rollback import record_rollback
-from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_waiting_count
+from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_decided_count
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import (
     SITES,
@@ -38,7 +38,7 @@ def get_explicit_statistic(request):
 
 def test_refused_release_does_not_answer_the_repeat_of_a_later_one():
     log = CoordinatorLog()
-    old = log.requests[log.admit_count(MARGIN).release_id]
+    old = log.requests[admit_decided_count(log, MARGIN)]
     log.change_roster(SITES[:2])
     log.refuse_release(log.get_final_release(old.release_id).release_id)
     log.publish_release(saved_id := log.admit_count(MARGIN, key="key").release_id)
@@ -46,21 +46,11 @@ def test_refused_release_does_not_answer_the_repeat_of_a_later_one():
     assert [log.admit_count(MARGIN, key=key).release_id for key in (None, "key")] == [saved_id] * 2
 
 
-def test_waiting_margin_joins_the_equal_attempt_that_keeps_its_votes():
-    log = CoordinatorLog()
-    waiting_id = admit_waiting_count(log, MARGIN)
-    log.rotate_snapshot(SITES[2], "s1")
-    reserved_id = log.admit_count(MARGIN).release_id
-    log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)
-
-
 def test_repeat_that_was_canonicalized_during_the_sweep_is_stale_after_it():
     log = CoordinatorLog()
     for age in range(SWEEP_STEP_REQUESTS):
         log.admit_count({"where": f"age = {age}", "rho": 1})
-    old_id = log.admit_count(MARGIN).release_id
+    old_id = admit_decided_count(log, MARGIN)
     log.change_roster(SITES[:2])
     body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
     command = build_admit_command(log, body, key="key")
@@ -76,7 +66,7 @@ def test_request_under_an_older_schema_waits_for_the_sweep():
     log.change_roster(NEW_SITES)
     for age in range(SWEEP_STEP_REQUESTS):
         log.admit_count({"where": f"age = {age}", "rho": 1})
-    old_id = log.admit_count(NOT_MALE).release_id
+    old_id = admit_decided_count(log, NOT_MALE)
     log.change_roster(SITES[:2])
     assert log.admit_count(NOT_MALE, key="key").refusal.code == STALE_SCHEMA
     log.finish_roster_change()
@@ -84,91 +74,24 @@ def test_request_under_an_older_schema_waits_for_the_sweep():
     assert log.admit_count(NOT_MALE, key="key").release_id == expected_id
 
 
-@pytest.mark.parametrize("is_waiting", [False, True])
-def test_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(is_waiting):
+def test_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop():
     log = UpgradedLog()
-    old_id = admit_waiting_count(log, MARGIN) if is_waiting else log.admit_count(MARGIN).release_id
+    old_id = log.admit_count(MARGIN).release_id
     log.start_incarnation()
     log.change_roster(SITES[:2])
     log.finish_roster_change()
     assert log.admit_count(MARGIN).release_id == log.get_final_release(old_id).release_id
 
 
-@pytest.mark.parametrize("drop_count", [1, 2])
-def test_pooled_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop(drop_count):
+def test_pooled_attempt_from_before_the_upgrade_holds_a_drop():
+    """Version 0.5.0 logged no votes, so sites may have committed it."""
     log = UpgradedLog()
-    log.update_policy("site-a", pooled_max_colluding=1)
-    old_id = log.admit_count(MARGIN, output="pooled").release_id
+    release_id = log.admit_count(MARGIN, output="pooled").release_id
     log.start_incarnation()
-    for index in range(drop_count):
-        log.change_roster(SITES[: 2 - index])
-        log.finish_roster_change()
-        expected_id = log.get_final_release(old_id).release_id
-        assert log.admit_count(MARGIN, output="pooled").release_id == expected_id
-    assert list(log.requests) == [expected_id]
-
-
-UNKNOWN_MARGIN = pytest.mark.xfail(strict=True, reason="version 0.5.0 did not log the margin")
-
-
-@pytest.mark.parametrize("is_retried", [True, pytest.param(False, marks=UNKNOWN_MARGIN)])
-def test_pooled_margin_from_before_the_upgrade_is_resolved_after_a_drop(is_retried):
-    log = UpgradedLog()
-    log.update_policy("site-a", pooled_max_colluding=1)
-    old = log.requests[log.admit_count(MARGIN, key="key", output="pooled").release_id]
-    log.start_incarnation()
-    if is_retried:
-        log.admit_count(MARGIN, key="key", output="pooled")
     log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    request = log.get_final_release(old.release_id)
-    assert sum(request.costs.values()) > sum(old.costs.values())
-    for key in (None, "key"):
-        assert log.admit_count(MARGIN, key=key, output="pooled").release_id == request.release_id
-
-
-def test_drop_refuses_no_pooled_margin_that_shares_its_release_with_an_explicit_cost():
-    log = CoordinatorLog()
-    log.create_analyst("ada")
-    log.update_policy("site-a", pooled_max_colluding=1)
-    old = log.requests[log.admit_count(MARGIN, output="pooled").release_id]
-    log.admit_count(get_explicit_statistic(old), "ada", output="pooled")
-    log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    [old_cost] = old.costs.values()
-    assert sum(log.get_final_release(old.release_id).costs.values()) > old_cost
-    assert sum(log.get_final_release(old.release_id, "ada").costs.values()) == old_cost
-
-
-@pytest.mark.parametrize("is_drawn", [False, True])
-@pytest.mark.parametrize("drops_newest_schema", [False, True])
-def test_waiting_margin_keeps_its_cost_only_if_a_site_has_that_draw(is_drawn, drops_newest_schema):
-    log = CoordinatorLog()
-    if drops_newest_schema:
-        log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
-        log.rotate_snapshot(SITES[2], "s1", schema_version=2)
-    if is_drawn:
-        log.publish_release(log.admit_count(MARGIN).release_id)
-    log.rotate_snapshot(SITES[1], "s1")
-    old = log.requests[admit_waiting_count(log, MARGIN)]
-    log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    request = log.get_final_release(old.release_id)
-    assert (request.definitions == old.definitions) == is_drawn
-    assert log.admit_count(MARGIN).release_id == request.release_id
-
-
-@pytest.mark.parametrize("quota", ["1", "2"])
-def test_equal_margins_share_a_release_after_two_drops(quota):
-    log = CoordinatorLog()
-    waiting_id = admit_waiting_count(log, MARGIN)
-    log.rotate_snapshot(SITES[1], "s1")
-    reserved_id = log.admit_count(MARGIN).release_id
-    for sites in (SITES[:2], SITES[:1]):
-        log.change_roster(sites)
-        log.finish_roster_change()
-        log.submit_command(commands.UpdateQuota("ada", {DATASET: quota}))
-    assert log.get_final_release(waiting_id) is log.get_final_release(reserved_id)
+    assert log.dataset.is_draining
+    log.publish_release(release_id)
+    assert log.dataset.proposed_roster_id is None
 
 
 @pytest.mark.parametrize("state_in_backup", ["saved", "pending", "unknown"])

@@ -2,9 +2,8 @@
 
 import pytest
 
-from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.redirects import follow_analyst
+from stickystats.coordinator.state.drops.redirects import follow_analyst
 from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.test_inherited_releases import UpgradedLog
@@ -41,8 +40,6 @@ def read_final_document(coordinator, release_id):
 
 def recover_requests(coordinator, site=SITES[0]):
     assert coordinator.recover_history(site) == []
-    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
-        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
     assert not coordinator.machine.state.requests
 
 
@@ -289,8 +286,6 @@ def test_superseded_publication_is_recovered_after_another_restore(coordinator, 
     coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[:2]))
     for _ in range(3):
         coordinator.settle_messages()
-    for unresolved in list(coordinator.machine.admission.queue.unresolved.values()):
-        coordinator.apply_command(create_resolution_job(coordinator.machine, unresolved)())
     assert not coordinator.machine.state.requests
     with coordinator.roll_back_on_exit():
         pass

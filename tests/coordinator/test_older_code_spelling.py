@@ -51,7 +51,7 @@ def request_codes(coordinator, *code_lists, source=b"{}"):
     queries = [create_query(coordinator, codes) for codes in code_lists]
     command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, queries)
     version = len(coordinator.dataset.schemas)
-    command = replace(command, schema_version=version, source=source)
+    command = replace(command, schema_version=version, source_digest=source)
     return coordinator.apply_command(command).release_id
 
 

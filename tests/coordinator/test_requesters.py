@@ -95,18 +95,16 @@ def test_each_requester_reads_only_its_own_remaining_quota(log):
         assert {name for name in quotas if quotas[name][1:] in detail} == {reader} - {"bob"}
 
 
-def test_drop_merges_the_requesters_of_two_waiting_requests(log):
-    log.create_analyst("cho", "1.37")
-    old_snapshot = log.dataset.network_snapshot_id
+def test_drop_merges_the_requesters_of_two_decided_requests(log):
+    first_id = log.admit_names(["count"], "ada").release_id
     log.rotate_snapshot("site-c", "s1")
-    log.update_view("site-c", total="1.5")
-    first_id = log.admit_names(["first"], "cho").release_id
-    second_id = log.admit_names(["second"], "bob", old_snapshot).release_id
-    log.admit_names(["second"], "cho")
+    second_id = log.admit_names(["count"], "bob").release_id
+    for release_id in (first_id, second_id):
+        log.decide_release(release_id)
     log.change_roster(SITES[:2])
-    log.publish_release(log.get_final_release(first_id).release_id)
-    request = log.get_final_release(second_id)
-    assert request.attempt and [item.analyst for item in request.requesters] == ["bob", "cho"]
+    request = log.get_final_release(first_id)
+    assert request is log.get_final_release(second_id)
+    assert [item.analyst for item in request.requesters] == ["ada", "bob"]
 
 
 def test_any_number_of_keys_is_bound_until_a_refusal(log):

@@ -10,7 +10,6 @@ from contextlib import suppress
 
 import pytest
 
-from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import Refused
 from stickystats.privacy.amounts import parse_amount
@@ -101,9 +100,6 @@ class History:
 
     def deliver_messages(self):
         self.coordinator.settle_messages(self.silent_site)
-        machine = self.coordinator.machine
-        for request in list(machine.admission.queue.unresolved.values()):
-            self.coordinator.submit(create_resolution_job(machine, request)())
 
     def run_actions(self):
         weights = {

@@ -237,8 +237,9 @@ def test_attempt_keeps_its_restrictions_through_a_drop(coordinator, sites, expec
     publish_values(coordinator, "abc", "site-a")
     [dropped_site] = coordinator.sites.keys() - sites
     coordinator.apply_command(commands.ProposeRoster(DATASET, sites))
-    coordinator.submit(build_command(coordinator, NOT_A))
+    release_id = coordinator.submit(build_command(coordinator, NOT_A)).release_id
     coordinator.settle_messages(dropped_site)
+    coordinator.machine.admission.queue.record_decision(coordinator.machine.get_release(release_id))
     for name in sites:
         for approval in coordinator.list_approvals(name):
             coordinator.sites[name].submit(approval.create_command(None))

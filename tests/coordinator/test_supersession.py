@@ -1,4 +1,4 @@
-"""A pending release keeps the meaning of its request through a roster change."""
+"""A drop refuses undecided requests, and continues decided ones with the same statistics."""
 
 import json
 
@@ -7,11 +7,18 @@ import pytest
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.calls import CallBuilder
-from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.archive import Saved
-from stickystats.protocol.messages import REUSED_REFUSAL
-from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
+from stickystats.coordinator.state.model import Account
+from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
+from stickystats.protocol.messages import encode
+from tests.support.coordinator_log import (
+    DATASET,
+    SITES,
+    SPARE_SITE,
+    CoordinatorLog,
+    build_admit_command,
+    create_schema,
+)
 
 NOT_MALE = {"where": "sex <> 'male'", "rho": 1}
 FEMALE = {"where": "sex = 'female'", "rho": 1}
@@ -32,95 +39,76 @@ def create_extended_log():
     return log
 
 
-def test_pooled_release_gets_the_filter_of_the_new_schema(log):
-    old_id = log.admit_count(NOT_MALE, key="key", output="pooled").release_id
-    log.change_roster(NEW_SITES)
-    log.restart_replica()
-    log.finish_roster_change()
-    request = log.get_final_release(old_id)
-    assert request.attempt and b"unknown" in request.definitions[0]
-    for key in (None, "key"):
-        assert log.admit_count(NOT_MALE, key=key, output="pooled").release_id == request.release_id
-
-
 def admit_waiting_count(log, statistic):
     log.create_analyst("ada", "1")
     log.admit_count({"rho": 1}, "ada")
     return log.admit_count(statistic, "ada").release_id
 
 
-def test_waiting_release_with_no_site_left_gets_the_filter_of_the_new_schema(log):
+def admit_decided_count(log, statistic, *arguments, **fields):
+    release_id = log.admit_count(statistic, *arguments, **fields).release_id
+    log.decide_release(release_id)
+    return release_id
+
+
+@pytest.mark.parametrize("sites", [SITES[:2], NEW_SITES, (SPARE_SITE,)])
+@pytest.mark.parametrize("output", ["sites", "pooled"])
+def test_undecided_request_is_refused_at_no_cost_and_releases_its_key(log, sites, output):
+    log.create_analyst("ada", "1")
+    old_id = log.admit_count(NOT_MALE, "ada", "key", output=output).release_id
+    log.change_roster(sites)
+    log.restart_replica()
+    log.finish_roster_change()
+    refusal = log.get_final_release(old_id).refusal
+    assert (refusal.code, set(refusal.sites)) == ("roster_changed", set(SITES) - set(sites))
+    assert not log.requests
+    assert all(account == Account() for account in log.dataset.accounts.values())
+    request = log.requests[log.admit_count(NOT_MALE, "ada", "key", output=output).release_id]
+    assert request.attempt and request.network_snapshot_id == log.dataset.network_snapshot_id
+
+
+def test_waiting_request_is_refused_without_an_abort(log):
     old_id = admit_waiting_count(log, NOT_MALE)
-    log.change_roster([SPARE_SITE])
-    log.finish_roster_change()
-    assert log.get_final_release(old_id).release_id == log.admit_count(NOT_MALE).release_id
-
-
-@pytest.mark.parametrize("statistic", [NOT_MALE, MARGIN])
-def test_waiting_release_gains_no_site(log, statistic):
-    old_id = admit_waiting_count(log, statistic)
-    log.change_roster(NEW_SITES)
-    log.change_roster(NEW_SITES[1:])
-    log.finish_roster_change()
-    request = log.get_final_release(old_id)
-    assert log.machine.archive.get_network(request.network_snapshot_id).record.sites == ("site-b",)
-    repeat = log.admit_count(statistic, snapshot=request.network_snapshot_id.hex())
-    assert repeat.release_id == request.release_id
-
-
-def test_redirect_does_not_answer_a_formerly_equivalent_request(log):
-    snapshot = log.dataset.network_snapshot_id.hex()
-    log.admit_count(NOT_MALE, output="pooled")
-    log.change_roster(NEW_SITES)
-    log.finish_roster_change()
-    outcome = log.admit_count(FEMALE, output="pooled", snapshot=snapshot)
-    assert outcome.refusal.code == "snapshot_retired"
-
-
-def test_request_without_a_source_is_refused_under_another_schema(log):
-    release_id = log.admit_names(["count"]).release_id
-    log.change_roster([SPARE_SITE])
-    assert log.get_final_release(release_id).refusal.code == "snapshot_retired"
-
-
-def test_pooled_margin_is_resolved_for_the_new_roster(log):
-    old_id = log.admit_count(MARGIN, output="pooled").release_id
-    old_costs = list(log.requests[old_id].costs.values())
-    log.update_policy("site-a", pooled_max_colluding=1)
     log.change_roster(SITES[:2])
+    assert log.get_final_release(old_id).refusal.code == "roster_changed"
+
+
+def test_adding_a_site_refuses_nothing(log):
+    request = log.requests[log.admit_count(NOT_MALE).release_id]
+    log.change_roster((*SITES, SPARE_SITE))
     log.finish_roster_change()
-    request = log.get_final_release(old_id)
-    assert list(request.costs.values()) > old_costs
-    assert log.admit_count(MARGIN, output="pooled").release_id == request.release_id
+    assert list(log.requests.values()) == [request] and request.withdrawal is None
 
 
-@pytest.mark.parametrize("change", ["source", "roster", "threshold"])
-def test_outdated_resolution_has_no_effect(log, change):
-    snapshot = log.dataset.network_snapshot_id.hex()
-    old_id = log.admit_count(NOT_MALE, output="pooled").release_id
-    log.change_roster(NEW_SITES)
-    command = create_resolution_job(log.machine, log.requests[old_id])()
-    if change == "source":
-        log.admit_count(FEMALE, output="pooled", snapshot=snapshot)
-    elif change == "roster":
-        log.settle_attempts()
-        log.change_roster(NEW_SITES[1:])
-    else:
-        log.update_policy("site-a", pooled_max_colluding=2)
-    log.submit_command(command)
-    assert list(log.requests) == [old_id]
-
-
-def test_resolution_redirects_to_a_release_that_was_saved_meanwhile(log):
-    old_id = admit_waiting_count(log, MARGIN)
+@pytest.mark.parametrize("backlog_size", [0, 2 * SWEEP_STEP_REQUESTS])
+def test_votes_that_are_logged_after_the_drop_decide_no_pooled_attempt(log, backlog_size):
+    for index in range(backlog_size):
+        log.admit_names([str(index)])
+    request = log.requests[log.admit_count(FEMALE, output="pooled").release_id]
     log.change_roster(SITES[:2])
-    log.publish_release(log.admit_count(MARGIN).release_id)
-    log.finish_roster_change()
-    assert isinstance(log.get_final_release(old_id), Saved)
+    log.decide_release(request.release_id)
+    assert request.withdrawal and not request.is_decided and not request.vote_signatures
+
+
+def test_second_drop_ends_the_abort_that_waits_for_its_site(log):
+    request = log.requests[log.admit_count(FEMALE).release_id]
+    log.change_roster(SITES[:2])
+    log.change_roster(SITES[:1])
+    assert set(request.dropped_sites) == set(SITES[1:])
+    log.change_roster([SPARE_SITE])
+    assert not log.requests
+    assert all(
+        request.attempt in log.machine.state.sites[site].unsettled_attempts for site in SITES
+    )
+
+
+def test_admission_logs_no_body(log):
+    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | NOT_MALE]}
+    assert b"<>" not in encode(build_admit_command(log, body))
 
 
 def test_attempt_that_keeps_its_votes_answers_the_repeat_of_its_margin(log):
-    old_id = log.admit_count(MARGIN).release_id
+    old_id = admit_decided_count(log, MARGIN)
     definitions = log.requests[old_id].definitions
     for sites in (SITES[:2], SITES[:1]):
         log.change_roster(sites)
@@ -139,13 +127,15 @@ def test_attempt_that_keeps_its_votes_answers_the_repeat_of_its_margin(log):
 
 def test_attempt_that_keeps_its_votes_answers_its_repeat_under_an_older_schema(log):
     log.change_roster(NEW_SITES)
-    old_id = log.admit_count(NOT_MALE).release_id
+    old_id = admit_decided_count(log, NOT_MALE)
     log.change_roster(SITES[:2])
     assert log.admit_count(NOT_MALE).release_id == log.get_final_release(old_id).release_id
 
 
 def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log):
     release_ids = [log.admit_names([str(index)]).release_id for index in range(300)]
+    for release_id in release_ids:
+        log.decide_release(release_id)
     log.change_roster(NEW_SITES)
     assert release_ids[-1] in log.requests
     log.publish_release(release_ids[-1])
@@ -159,20 +149,9 @@ def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log)
         assert (network.record.sites, len(request.supersedes)) == (("site-b",), 2)
 
 
-@pytest.mark.parametrize("output", ["sites", "pooled"])
-@pytest.mark.parametrize("statistic", [FEMALE, MARGIN])
-def test_request_that_may_have_been_refused_stays_free_through_a_drop(log, statistic, output):
-    old = log.requests[log.admit_count(statistic, output=output).release_id]
-    fields = (old.release_id, old.attempt, {}, REUSED_REFUSAL, ())
-    log.apply_entry(commands.Readmit(*fields, requires_charged_draws=True))
-    log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    assert log.get_final_release(old.release_id).requires_charged_draws
-
-
 def test_sites_learn_the_schema_version_of_definitions_that_an_attempt_keeps(log):
     """After a rollback, site-a has lost the attempt's snapshot, and has one with more values."""
-    old_id = log.admit_count(NOT_MALE).release_id
+    old_id = admit_decided_count(log, NOT_MALE)
     log.update_view("site-a", snapshots={}, current_snapshot=None)
     log.rotate_snapshot("site-a", "s1", schema_version=2)
     log.change_roster(SITES[:2])

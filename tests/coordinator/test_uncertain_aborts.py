@@ -2,7 +2,7 @@
 
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.settlement import create_aborts
+from stickystats.coordinator.state.drops.settlement import create_aborts
 from tests.simulation.direct import COORDINATOR_PEER, MemoryRecords
 from tests.simulation.fixtures import PROBE_QUERIES
 from tests.site.test_site_restore import list_audit_records

@@ -8,7 +8,6 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.native_site import COLUMNS
-from stickystats.coordinator.commit.pooled_drain import DRAIN_TIMEOUT_MS
 from stickystats.query.identity import get_draw_id
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release
@@ -48,7 +47,7 @@ def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tupl
         old_sites, new_sites = (frozenset(x.value.split(",")) for x in (previous, change))
         for key in history.get_interrupted_statistics([change]) & history.mechanisms.keys():
             site_sets[key] = {old_sites, *(sites & old_sites for sites in site_sets[key])}
-            is_drained = 1000 * (change.end_s - change.start_s) < DRAIN_TIMEOUT_MS
+            is_drained = 1000 * (change.end_s - change.start_s) < 5000
             if is_drained and change.start_s > upgrade_s:
                 continue
             superseded = [x for x in site_sets[key] if site in x and not x <= new_sites]

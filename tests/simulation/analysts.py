@@ -9,9 +9,9 @@ from stickystats.coordinator.commit.driver import MAX_READMISSIONS
 from stickystats.coordinator.state.admission import STALE_SCHEMA, UNRECOVERED_CHARGES_DETAIL
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.cold_start import INVALIDATED_REQUEST_MESSAGE
+from stickystats.coordinator.state.legacy.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
-from stickystats.coordinator.state.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
 from tests.simulation.api import COLD_START_REFUSAL, INVALID_REQUEST, submit_body

@@ -6,7 +6,6 @@ from random import Random
 from msgspec.structs import replace
 
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
 from stickystats.coordinator.state.rollback import may_have_lost_quota_charge
@@ -130,19 +129,6 @@ class ObservedCoordinator(Coordinator):
     models = None
     serves_reads = False
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self._resolutions = set()
-
-    def flush(self):
-        """Stand in for the loop of `server.resolution`."""
-        for request in self.machine.admission.queue.unresolved.values() if self.driver else ():
-            command = create_resolution_job(self.machine, request)()
-            if command not in self._resolutions:
-                self._resolutions.add(command)
-                self.submit(command, lambda _, item=command: self._resolutions.remove(item))
-        return super().flush()
-
     def apply(self, command):
         super().apply(command)
         if self.serves_reads:
@@ -244,7 +230,9 @@ class CoordinatorGroup(Group):
         world.counters["request waiting"] += any(
             not request.attempt for request in machine.state.requests.values()
         )
-        world.counters["request unresolved"] += bool(machine.admission.queue.unresolved)
+        world.counters["request withdrawn"] += any(
+            request.withdrawal for request in machine.state.requests.values()
+        )
         if isinstance(entry, commands.StartIncarnation):
             world.counters["attempt numbers skipped"] += bool(entry.highest_attempt)
         elif isinstance(entry, commands.SaveDocumentPart):

@@ -16,9 +16,10 @@ from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
-from stickystats.coordinator.state import admission, numbering, supersession
+from stickystats.coordinator.state import admission, numbering
 from stickystats.coordinator.state import ledger as coordinator_ledger
 from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state.drops import supersession
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Requester
 from stickystats.coordinator.state.registry import Registry

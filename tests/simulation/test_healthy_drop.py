@@ -1,6 +1,6 @@
 """The drop of a site that is up supersedes no pooled attempt that a site can have charged."""
 
-from stickystats.coordinator.state.supersession import Supersession
+from stickystats.coordinator.state.drops.supersession import Supersession
 from tests.simulation.groups import SiteGroup
 from tests.simulation.profile import PRESETS
 from tests.simulation.test_simulation import run_passing_seeds

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
-from stickystats.coordinator.server.resolution import create_resolution_job
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.redirects import follow_analyst
+from stickystats.coordinator.state.drops.redirects import follow_analyst
+from stickystats.coordinator.state.model import RULES_VERSION
 from stickystats.protocol import messages
 from stickystats.query.schema import encode_schema, parse_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
@@ -46,7 +46,7 @@ def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None, on_job=N
 
 
 class CoordinatorLog(Replayer):
-    def __init__(self, rules_version=1, total="1000000", has_incarnation=True):
+    def __init__(self, rules_version=RULES_VERSION, total="1000000", has_incarnation=True):
         super().__init__(messages.COORDINATOR_GROUP)
         self._sequence = 0
         genesis = (
@@ -79,7 +79,7 @@ class CoordinatorLog(Replayer):
     def apply_entry(self, entry):
         self.apply_command(messages.encode(entry))
 
-    def start_incarnation(self, rules_version=1):
+    def start_incarnation(self, rules_version=RULES_VERSION):
         self.apply_entry(commands.StartIncarnation(1, 0, 1, True, rules_version))
         for site in list(self.machine.state.outdated_sites):
             self.apply_entry(commands.ConfirmView(self.machine.state.rollback_id, site, 0))
@@ -123,8 +123,9 @@ class CoordinatorLog(Replayer):
     def finish_roster_change(self):
         """Log what a leader does, with sites that have charged none of the superseded attempts."""
         self.finish_sweeps()
-        for request in list(self.machine.admission.queue.unresolved.values()):
-            self.submit_command(create_resolution_job(self.machine, request)())
+        for request in list(self.requests.values()):
+            if request.withdrawal:
+                self.refuse_release(request.release_id, request.withdrawal)
         self.settle_attempts()
 
     def settle_attempts(self):
@@ -146,6 +147,10 @@ class CoordinatorLog(Replayer):
 
     def get_final_release(self, release_id, analyst=ADMINISTRATOR):
         return self.machine.get_release(follow_analyst(self.machine.archive, release_id, analyst))
+
+    def decide_release(self, release_id):
+        vote = (release_id, self.requests[release_id].attempt, b"signatures")
+        self.apply_entry(commands.RecordVotes(b"call", 0, {}, (vote,)))
 
     def publish_release(self, release_id):
         self.apply_entry(commands.Publish(release_id, self.requests[release_id].attempt, {}, b"x"))

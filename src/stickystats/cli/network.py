@@ -1,5 +1,7 @@
 """`stickystats network`: the operator's commands for sites, datasets and rosters."""
 
+import sys
+from contextlib import redirect_stdout
 from datetime import timedelta
 from enum import StrEnum
 from pathlib import Path
@@ -23,6 +25,7 @@ from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient
 from stickystats.cluster.site_keys import load_public_keys
 from stickystats.coordinator.state.commands import UpdateSite
 from stickystats.coordinator.state.overview import DatasetOverview
+from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.times import format_time
 from stickystats.query.schema import load_schema
 from stickystats.runtime.net.certificates import get_fingerprint
@@ -111,6 +114,13 @@ def change_roster(
     discards_proposal: Annotated[
         bool, typer.Option("--withdraw", help="First withdraw the proposed roster.")
     ] = False,
+    abandons_releases: Annotated[
+        bool,
+        typer.Option(
+            "--abandon", help="End the decided releases for which an approved drop waits."
+        ),
+    ] = False,
+    is_confirmed: YesOption = False,
     as_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
@@ -118,7 +128,23 @@ def change_roster(
     client = OperatorClient(directory, timeout_s)
     if add or drop or discards_proposal:
         client.change_roster(dataset, add or (), drop or (), discards_proposal)
+    if abandons_releases:
+        _abandon_releases(client, client.get_dataset(dataset), is_confirmed)
     (print_json if as_json else _print_dataset)(client.get_dataset(dataset))
+
+
+def _abandon_releases(client: OperatorClient, dataset: DatasetOverview, is_confirmed: bool) -> None:
+    if not dataset.holding_releases:
+        raise ValueError(f"no release holds an approved roster change of {dataset.name!r}")
+    total = sum(parse_amount(release.cost) for release in dataset.holding_releases)
+    with redirect_stdout(sys.stderr):  # Standard output can be JSON.
+        _print_holding_releases(dataset)
+        print(
+            f"Each site loses up to {dataset.unit} {format_amount(total)} of its budget, and no "
+            "analyst gets these releases. Requesting them again is charged again."
+        )
+        confirm_action("Abandon them?", is_confirmed)
+    client.abandon_releases(dataset)
 
 
 @app.command("update-site")
@@ -204,3 +230,12 @@ def _print_dataset(dataset: DatasetOverview) -> None:
         for site in dataset.sites
     ]
     print_table(["site", "membership", "snapshot", "has yet to"], rows, text_count=4)
+    if dataset.holding_releases:
+        _print_holding_releases(dataset)
+        print("They finish once their sites are up. `network roster --abandon` ends them instead.")
+
+
+def _print_holding_releases(dataset: DatasetOverview) -> None:
+    print("The approved roster waits for these decided releases, which need a dropped site:")
+    rows = [[release.id, release.analyst, release.cost] for release in dataset.holding_releases]
+    print_table(["release", "analyst", dataset.unit], rows, text_count=2)

@@ -29,7 +29,6 @@ from stickystats.client.errors import (
     InvalidRequest,
     RateLimited,
     ReleasePending,
-    ReleaseSplit,
     Unavailable,
     UnsupportedFormat,
 )
@@ -358,7 +357,6 @@ class Client:
         wait_s = FIRST_WAIT_S
         pending: Pending | None = None
         reported: Pending | None = None
-        first_call = (method, path, body, headers)
         while True:
             now_s = time.monotonic()
             wait_s = max(0.0, min(wait_s, deadline_s - now_s))
@@ -373,11 +371,6 @@ class Client:
                     deadline_s=min(deadline_s, retry_deadline_s),
                     is_hedged=True,
                 )
-            except ReleaseSplit:
-                if first_call[0] == "GET":
-                    raise
-                method, path, body, headers = first_call  # The body selects one of the releases.
-                continue
             except (Unavailable, RateLimited) as error:
                 if pending is None:
                     raise

@@ -84,12 +84,6 @@ class Unavailable(ApiError):
     code = "unavailable"
 
 
-class ReleaseSplit(ApiError):
-    """The id stood for several requests, which have different releases since a roster change."""
-
-    code = "release_split"
-
-
 class Refused(ApiError):
     """Nothing was charged. The same request succeeds once the cause is gone."""
 
@@ -112,6 +106,12 @@ class SnapshotRetired(Refused):
 
 class SitePolicy(Refused):
     code = "site_policy"
+
+
+class RosterChanged(Refused):
+    """`sites` left the roster. Sending the request again gets an answer without them."""
+
+    code = "roster_changed"
 
 
 class IdempotencyConflict(Refused):

@@ -24,11 +24,9 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_body,
     canonicalize_bounded,
 )
-from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Saved
 from stickystats.coordinator.state.commands import Admit
-from stickystats.coordinator.state.idempotency import check_idempotency_key, create_conflict_error
 from stickystats.coordinator.state.model import Refused, get_source_digest
-from stickystats.coordinator.state.redirects import UnknownSource, follow_source
 from stickystats.coordinator.state.restrictions import list_older_schemas
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.form_version import get_form_version
@@ -73,55 +71,14 @@ class BodyParser:
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
     ) -> tuple[Admit, ParsedBody]:
         """Make `request.parsed_body` valid for the snapshot that the request resolves to."""
-        original = result = await self._build_command_on(caller, request, idempotency_key)
-        # The release was resolved again for other spellings. This one may still mean the same.
-        while (redirect := self._find_unknown_redirect(*result)) is not None:
-            new_key = check_idempotency_key(self._backend.machine.archive, original[0])
-            network_id = redirect.network_snapshot_id
-            result = await self._build_command_on(caller, request, None, network_id)
-            release_id = result[1].get_release_id(network_id)
-            is_target = release_id in (redirect.release_id, *redirect.targets_by_source.values())
-            if idempotency_key is not None and new_key is None:
-                if redirect.targets_by_analyst.get(caller.name) == ():
-                    # Its source was not stored, so it has no release yet.
-                    result = replace(result[0], redirected_key=idempotency_key), result[1]
-                    continue
-                if not is_target:
-                    raise create_conflict_error(idempotency_key)
-            if not is_target or not self._backend.machine.admission.is_admitted(release_id):
-                return replace(original[0], is_redirect_checked=True), original[1]
-        request.source_digest = get_source_digest(result[0].source)
-        return result
-
-    def _find_unknown_redirect(self, command: Admit, parsed: ParsedBody) -> Redirect | None:
-        machine = self._backend.machine
-        network_id = machine.admission.resolve_network(command)
-        if network_id == machine.state.datasets[command.dataset].network_snapshot_id:
-            return None
-        try:
-            release_id = parsed.get_release_id(network_id)
-            source_digest = get_source_digest(command.source)
-            follow_source(machine.archive, release_id, source_digest, command.has_margin)
-        except UnknownSource as error:
-            return error.redirect if error.redirect.network_snapshot_id else None
-        return None
-
-    async def _build_command_on(
-        self,
-        caller: Caller,
-        request: ApiRequest,
-        idempotency_key: str | None,
-        redirected_network_id: bytes | None = None,
-    ) -> tuple[Admit, ParsedBody]:
         body, parsed = request.body, request.parsed_body
         name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else read_target(body)
-        target_id = redirected_network_id or pinned_id
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
         inherited_release_count = dataset.inherited_release_count
         site_event_count = machine.admission.mechanisms.count_site_events()
-        target = Admit(caller.name, name, target_id, 0, (), (), "", idempotency_key)
+        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
         except Refused:
@@ -160,8 +117,10 @@ class BodyParser:
             parsed.get_release_id(network_id)
         ):
             raise InvalidRequest(canonical.spelling_error)
+        request.source_digest = get_source_digest(canonical.source)
+        needs_source = sum(map(len, canonical.definitions)) > MAX_BYTES_WITHOUT_SOURCE
         command = Admit(
-            *(caller.name, name, target_id, parsed.schema_version),
+            *(caller.name, name, pinned_id, parsed.schema_version),
             definitions=canonical.definitions,
             costs=canonical.costs,
             purpose=canonical.purpose,
@@ -170,7 +129,8 @@ class BodyParser:
             value_count=canonical.value_count,
             token_hash=caller.token_hash,
             columns=canonical.columns,
-            source=canonical.source,
+            source=canonical.source if needs_source else b"",
+            source_digest=request.source_digest,
             has_margin=canonical.has_margin,
             inherited_release_count=inherited_release_count,
             site_event_count=site_event_count if parsed.is_pooled else None,

@@ -4,8 +4,8 @@ The sites' logs are the decision, so no phase is replicated. A new leader starts
 attempt again as `waiting`, in new batches, and gets the same write-once votes.
 
 Each phase but `waiting`, `recording`, `assembling` and `closing` is one round: one call, and an
-answer from every site that it went to. No timeout ends a round: only a site's durable no leads to
-`aborting`.
+answer from every site that it went to. No timeout ends a round: only a site's durable no, or a
+logged withdrawal, leads to `aborting`. A withdrawn attempt starts again as `waiting`.
 """
 
 from collections.abc import Iterable
@@ -32,9 +32,11 @@ Phase = Literal[
 Event = Literal[
     "started",
     "started_after_refusal",
+    "withdrawn",
     "accepted",
     "refused",
     "postponed",
+    "site_down",
     "recorded",
     "committed",
     "vote_lost",
@@ -47,12 +49,22 @@ Event = Literal[
 
 TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     # For the next batch.
-    "waiting": {"started": "preparing", "started_after_refusal": "screening"},
+    "waiting": {
+        "started": "preparing",
+        "started_after_refusal": "screening",
+        "withdrawn": "aborting",
+    },
     # A prepare to only those sites that refused the analyst's last attempt. While its cause lasts,
     # a repeated request then costs the other sites no scan and no saved draw.
     "screening": {"accepted": "preparing", "refused": "aborting", "postponed": "screening"},
     # A site postpones its vote if it cannot scan yet, for example while it copies a store.
-    "preparing": {"accepted": "recording", "refused": "aborting", "postponed": "preparing"},
+    # A pooled attempt is not decided while a site is down, since it would hold that site's drop.
+    "preparing": {
+        "accepted": "recording",
+        "refused": "aborting",
+        "postponed": "preparing",
+        "site_down": "preparing",
+    },
     # Every site voted yes, so the release is saved. The votes' signatures are logged before any
     # site charges, so that a site which loses its vote in a rollback can always be shown it.
     "recording": {"recorded": "committing"},
@@ -93,7 +105,6 @@ class Attempt:
     needs_full_network: bool = False  # A site may have lost its record of it in a rollback.
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
-    is_committed_at_any_site: bool = False  # As in some site's `Votes`.
     delaying_sites: tuple[str, ...] = ()  # Those that postponed the last finished prepare.
     shared_draw_retry_count: int = 0  # Prepares that were repeated; see `shared_draws`.
     # The answers to the latest round.
@@ -106,7 +117,7 @@ class Attempt:
         assert self.is_open and event in TRANSITIONS[self.phase], (self.phase, event)
         self.phase = TRANSITIONS[self.phase][event]
         is_aborted = self.phase in ("aborting", "resolving") or event == "aborted"
-        assert is_aborted == bool(self.refusals), (self.phase, self.refusals)
+        assert is_aborted == bool(self.refusals or self.request.withdrawal), self.phase
         self.had_invalid_reply |= event == "reply_invalid"
         self.needs_full_network |= event in ("postponed", "vote_lost")
 

@@ -30,12 +30,13 @@ from stickystats.coordinator.commit.withheld_schemas import (
     find_withheld_schemas,
     omit_withheld_schemas,
 )
-from stickystats.coordinator.state import commands, numbering, settlement
+from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.cold_start import (
     get_cold_start_id,
     has_lost_progress,
     is_site_unchecked,
 )
+from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
@@ -139,12 +140,11 @@ class Coordinator:
     def get_waiting_sites(self, request: Request) -> list[str]:
         """Return the sites that delay `request`. A follower knows only which sites are down."""
         unanswered = None if self.driver is None else self.driver.get_unanswered_sites(request)
-        if unanswered == [] and self.driver is not None and self.driver.is_held_for_drop(request):
-            return self.driver.list_sites_delaying_drop(request.dataset)
         if unanswered is not None:
             return unanswered
         sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
         unrepaired = self.driver.list_sites_with_lost_roster(request) if self.driver else ()
+        sites = tuple(site for site in sites if site not in request.dropped_sites)
         return [site for site in sites if not self.is_site_up(site) or site in unrepaired]
 
     def is_site_up(self, site: str) -> bool:
@@ -162,6 +162,10 @@ class Coordinator:
     def on_reserved(self, request: Request) -> None:
         if self.driver is not None:
             self.driver.add_request(request)
+
+    def on_withdrawn(self, request: Request) -> None:
+        if self.driver is not None:
+            self.driver.withdraw_request(request)
 
     def on_closed(self, request: Request) -> None:
         self._closed_ids.append(request.release_id)
@@ -359,26 +363,19 @@ class Coordinator:
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
         if self._check_site(link, status, size_bytes):
-            self._record_event(link, status, size_bytes, self.driver)
+            self._record_event(link, status, size_bytes)
             self._confirm_view(link, status)
 
-    def _record_event(
-        self, link: Link, status: messages.Status, size_bytes: int, driver: Driver
-    ) -> None:
+    def _record_event(self, link: Link, status: messages.Status, size_bytes: int) -> None:
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
         if event is None or event.number <= self._proposed_events.get(link.name, logged_number):
-            return
-        sites, proposed = self.machine.state.sites, self._proposed_events
-        unlogged_sites = {name for name in proposed if proposed[name] > sites[name].event_number}
-        drained_ids = driver.drain_for_event(event, unlogged_sites | {link.name})
-        if drained_ids is None:
             return
         if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
             # If the site is rolled back before this entry applies, its next call must show that.
             link.record_position(event.position)
             self._proposed_events[link.name] = event.number
             self._event_waiters.setdefault(link.name, [])
-            self._propose(commands.RecordSiteEvent(link.name, event, drained_ids))
+            self._propose(commands.RecordSiteEvent(link.name, event))
 
     def _has_incarnation(self) -> bool:
         """The entry that starts this leader's incarnation also records a rollback."""

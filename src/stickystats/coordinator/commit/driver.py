@@ -24,7 +24,6 @@ from stickystats.coordinator.commit.batching import Batcher, BatchInterval, spli
 from stickystats.coordinator.commit.calls import CallBuilder
 from stickystats.coordinator.commit.followers import Followers, should_leader_assemble
 from stickystats.coordinator.commit.links import Link, Links
-from stickystats.coordinator.commit.pooled_drain import PooledDrain
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
@@ -37,9 +36,10 @@ from stickystats.protocol import messages
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.policy import is_requester_refusal
 from stickystats.protocol.seal import get_reply_size
+from stickystats.query.pooled import read_mechanism
 
 # A site can cause these events again and again, so their attempts wait, and are then regrouped.
-RETRY_EVENTS = ("postponed", "vote_lost", "reply_invalid", "in_doubt")
+RETRY_EVENTS = ("postponed", "site_down", "vote_lost", "reply_invalid", "in_doubt")
 RETRY_DELAY_MS = 250.0
 # A site is asked again only once the round has ended, so in an older round its postponement is
 # stale: the attempt then waits only for the sites that have not answered.
@@ -72,7 +72,6 @@ class Driver:
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
-        self._pooled_drain = PooledDrain(machine, self._get_links, self.get_unanswered_sites)
         self._shared_draws = SharedDraws(machine)
         self._calls = CallBuilder(machine, self._backlog)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
@@ -98,15 +97,12 @@ class Driver:
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add_request(request)
-                if not request.vote_signatures:
-                    self._pooled_drain.add_unverified_request(request)
 
     # Inputs.
 
     def add_request(self, request: Request) -> None:
         self._backlog.add(request)
         if request.vote_signatures:
-            self._pooled_drain.add_request(request)
             self._shared_draws.add_request(request)
         self._schedulers[request.dataset].add(request, self.now_ms)
         self._may_activate = True
@@ -114,7 +110,14 @@ class Driver:
     def remove_request(self, request: Request) -> None:
         """The log has closed or superseded the request's attempt."""
         self._backlog.remove(request)
-        self._pooled_drain.remove_request(request)
+        self._stop_attempt(request)
+
+    def withdraw_request(self, request: Request) -> None:
+        """The log has withdrawn the request. Queue it again, for an abort."""
+        self._stop_attempt(request)
+        self._schedulers[request.dataset].add(request, self.now_ms)
+
+    def _stop_attempt(self, request: Request) -> None:
         self._shared_draws.remove_request(request)
         self._resumable_attempts.update(self._waiters.pop(request.attempt, ()))
         self._schedulers[request.dataset].remove(request)
@@ -158,11 +161,6 @@ class Driver:
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
 
-    def drain_for_event(
-        self, event: messages.SiteEvent, unlogged_sites: set[str]
-    ) -> tuple[bytes, ...] | None:
-        return self._pooled_drain.drain_for_event(event, unlogged_sites, self.now_ms)
-
     def on_votes_recorded(self, call_id: bytes) -> None:
         self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
 
@@ -197,8 +195,6 @@ class Driver:
         """Start what can start, and return the calls that are due."""
         self._continue_sweeps()
         self._may_activate |= self._is_awaiting_roster
-        if roster_ids := self._pooled_drain.take_drained_roster_ids(self.now_ms):
-            self.publisher.log_roster_activation(roster_ids)
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
             self._may_activate = self._is_awaiting_roster = False
             for dataset, scheduler in self._schedulers.items():
@@ -230,15 +226,6 @@ class Driver:
         delaying_sites = () if is_stale else attempt.delaying_sites
         return sorted({link.name for link in links}.union(delaying_sites))
 
-    def list_sites_delaying_drop(self, dataset: str) -> list[str]:
-        return self._pooled_drain.list_awaited_sites(dataset, self.now_ms)
-
-    def is_held_for_drop(self, request: Request) -> bool:
-        """Return whether `request` may commit only after a drop has superseded it."""
-        attempt = self._active.get(request.attempt)
-        is_committed = request.vote_signatures or (attempt and attempt.is_committed_at_any_site)
-        return not is_committed and self._pooled_drain.is_draining(request, self.now_ms)
-
     def list_sites_with_lost_roster(self, request: Request) -> list[str]:
         """Return the sites for which `request` must not start; see `state.lost_rosters`.
 
@@ -260,7 +247,7 @@ class Driver:
 
     def is_aborted(self, request: Request) -> bool:
         attempt = self._active.get(request.attempt)
-        return bool(
+        return request.withdrawal is not None or bool(
             attempt and attempt.refusals and attempt.phase not in ("screening", "preparing")
         )
 
@@ -268,6 +255,7 @@ class Driver:
         """Return whether this leader or an earlier one may have received the site's values."""
         attempt, call_round = self._active.get(request.attempt), self._find_round(request)
         is_answered = call_round is None or self._get_link(site) not in call_round.unanswered
+        is_answered &= attempt is not None and attempt.phase != "waiting"
         if attempt and self.is_aborted(request) and is_answered and not attempt.in_doubt_sites:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
@@ -323,6 +311,9 @@ class Driver:
         batcher.record_batch(self._interval.get_interval_ms(site_count), self.now_ms)
         for attempt in attempts:
             attempt.started_ms = self.now_ms
+            if attempt.request.withdrawal:
+                attempt.advance_phase("withdrawn")
+                continue
             key = (attempt.request.dataset, attempt.request.analyst)
             if key in self._refusing_sites and not attempt.request.supersedes:
                 attempt.screening_sites = self._refusing_sites[key]
@@ -347,7 +338,7 @@ class Driver:
             network_bytes = max(network_bytes, len(network.encoded))
             if attempt.is_open:
                 key = (attempt.phase, attempt.is_heavy, attempt.screening_sites)
-                groups[network.record.roster_id, key].append(attempt)
+                groups[network.record.roster_id, attempt.request.dropped_sites, key].append(attempt)
         return [batch for group in groups.values() for batch in split_by_size(group, network_bytes)]
 
     # Rounds.
@@ -375,8 +366,6 @@ class Driver:
             if all(item.request.attempt in item.request.vote_signatures for item in batch):
                 return self._advance_batch(batch, "recorded")
             self._recording_batches[batch[0].call_id] = batch
-            for attempt in batch:
-                self._pooled_drain.add_request(attempt.request)
             positions = self._omit_logged_positions(_get_positions(links))
             site_times_ms = {link.name: link.vote_time_ms for link in links}
             self.publisher.log_votes(batch, positions, site_times_ms)
@@ -434,12 +423,14 @@ class Driver:
         event, request = attempt.count_votes(), attempt.request
         if event != "accepted":
             return event
-        if not attempt.is_committed_at_any_site:
-            self._pooled_drain.remove_unverified_request(request)
-        if self.is_held_for_drop(request):
-            return "postponed"
         if attempt.phase == "screening":
             return event  # The other sites have yet to scan and vote.
+        if (
+            not request.is_decided
+            and read_mechanism(request.definitions[0])
+            and not all(link.is_up(self.now_ms) for link in self._get_links(request))
+        ):
+            return "site_down"
         may_retry = attempt.shared_draw_retry_count < MAX_SHARED_DRAW_RETRIES
         if may_retry and (number := self._shared_draws.find_paying_attempt(request)):
             self._waiters.setdefault(number, set()).add(attempt)
@@ -456,8 +447,6 @@ class Driver:
             attempt.postponing_sites += (site,)
         for attempt in self._find_attempts(call_id, votes.void_predecessors):
             attempt.are_predecessors_void = True
-        for attempt in self._find_attempts(call_id, votes.committed):
-            attempt.is_committed_at_any_site = True
 
     def _record_abort_outcomes(self, call_id: bytes, site: str, outcomes: messages.Aborted) -> None:
         for attempt in self._find_attempts(call_id, outcomes.in_doubt):
@@ -477,6 +466,11 @@ class Driver:
     def _create_refusal(self, attempt: Attempt) -> Refuse:
         request = attempt.request
         entry_type: Callable[..., Refuse] = Refuse
+        if request.withdrawal:
+            charged_sites = tuple(sorted(attempt.charged_sites))
+            return Refuse(
+                request.release_id, request.attempt, {}, request.withdrawal, charged_sites
+            )
         refusal = combine_refusals(attempt.refusals)
         if all(map(is_attempt_number_refused, attempt.refusals.values())):
             if (count := self._readmission_counts.pop(request.release_id, 0)) < MAX_READMISSIONS:
@@ -503,10 +497,11 @@ class Driver:
 
     def _get_links(self, request: Request) -> Links:
         network = self._archive.get_network(request.network_snapshot_id)
-        return self._get_roster_links(network.record.roster_id)
+        return self._get_roster_links(network.record.roster_id, request.dropped_sites)
 
-    def _create_links(self, roster_id: bytes) -> Links:
-        return tuple(map(self._get_link, self._archive.get_roster(roster_id).site_names))
+    def _create_links(self, roster_id: bytes, dropped_sites: tuple[str, ...]) -> Links:
+        sites = self._archive.get_roster(roster_id).site_names
+        return tuple(self._get_link(site) for site in sites if site not in dropped_sites)
 
     def _omit_logged_positions(self, positions: dict[str, Position]) -> dict[str, Position]:
         sites = self._state.sites

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.state.commands import (
-    ActivateRosters,
     AnyEntry,
     CloseBatch,
     ContinueSweeps,
@@ -66,9 +65,6 @@ class Publisher:
         time_ms = self.get_time_ms()
         later_times_ms = select_later_dates(site_times_ms, time_ms)
         self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
-
-    def log_roster_activation(self, roster_ids: tuple[bytes, ...]) -> None:
-        self._propose(ActivateRosters(roster_ids))
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

@@ -84,10 +84,10 @@ class CoordinatorHealth:
                 "`stickystats cluster reconcile --repair`"
             )
         for name, dataset in state.datasets.items():
-            if dataset.is_draining and (sites := coordinator.driver.list_sites_delaying_drop(name)):
+            if dataset.is_draining:
                 yield (
-                    f"the drop of a site from {name!r} is inactive until committed pooled releases "
-                    f"have finished; waiting for {', '.join(sites)}"
+                    f"the roster change of {name!r} waits for decided releases that need a dropped "
+                    "site; `stickystats network roster` lists them"
                 )
         archive = coordinator.machine.archive
         for name, dataset in state.datasets.items() if state.rollback_id else ():

@@ -26,7 +26,6 @@ from stickystats.coordinator.server.front_ends import FrontEnds
 from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
-from stickystats.coordinator.server.resolution import resolve_requests
 from stickystats.coordinator.server.restored_token import confirm_restored_token
 from stickystats.coordinator.state.cold_start import SKIPPED_SITES_MESSAGE, list_skipped_sites
 from stickystats.coordinator.state.commands import (
@@ -102,7 +101,6 @@ class CoordinatorService:
         self._start_task(self._host.run())
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
-        self._start_task(resolve_requests(self._backend, self._pool))
         self._start_task(index.run())
         self._start_task(origins.run())
         self._start_task(clear_idle_caches([router.releases.cache, router.expanded_bodies]))

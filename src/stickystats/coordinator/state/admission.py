@@ -5,7 +5,6 @@ first step. The leader logs a `ContinueSweeps` for each further step.
 """
 
 from stickystats.coordinator.state.archive import (
-    MAX_BYTES_WITHOUT_SOURCE,
     Archive,
     CatalogueEntry,
     IdempotencyRecord,
@@ -25,45 +24,36 @@ from stickystats.coordinator.state.commands import (
     Refuse,
     SaveDocumentPart,
 )
+from stickystats.coordinator.state.drops.redirects import follow_source
+from stickystats.coordinator.state.drops.settlement import record_void_attempts
+from stickystats.coordinator.state.drops.supersession import Supersession
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
 from stickystats.coordinator.state.idempotency import (
     check_idempotency_key,
-    move_redirected_key,
     release_retried_key,
 )
 from stickystats.coordinator.state.ledger import Demand, Ledger
 from stickystats.coordinator.state.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
-    MAX_SOURCES,
-    UNSTORED_SOURCE,
     CoordinatorState,
     Refused,
     Request,
     Requester,
-    Senders,
-    get_source_digest,
 )
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.open_requests import Observer, OpenRequests
 from stickystats.coordinator.state.policies import SitePolicies
 from stickystats.coordinator.state.pooled import PooledMechanisms
-from stickystats.coordinator.state.redirects import UnknownSource, follow_source
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
-from stickystats.coordinator.state.settlement import record_void_attempts
-from stickystats.coordinator.state.supersession import Supersession
 from stickystats.coordinator.state.unrecovered_charges import get_max_amount, is_report_missing
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
 from stickystats.query.pooled import read_mechanism
 
-# The limits under `rules_version` 0. The last two are per request.
-LEGACY_MAX_WAITING_REQUESTS = 1024
-LEGACY_MAX_REQUESTERS = 256
-LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
 # The API canonicalises the request again, under the schema of the current snapshot.
 STALE_SCHEMA = "stale_schema"
 # The same call is sent again after these, and must then be decided again.
@@ -75,6 +65,8 @@ UNRECOVERED_CHARGES_DETAIL = (
 
 
 class Admission:
+    _supersession_class = Supersession
+
     def __init__(
         self, state: CoordinatorState, archive: Archive, registry: Registry, observer: Observer
     ) -> None:
@@ -86,9 +78,10 @@ class Admission:
         self.ledger = Ledger(state, archive)
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
-        self.supersession = Supersession(
+        self.supersession = self._supersession_class(
             *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
             lambda request: self._reserve_request(request, self.ledger.get_demand(request)),
+            self.withdraw_request,
         )
         self.open_counts = self.queue.payer_counts
         self.open_network_counts = self.queue.network_counts
@@ -150,14 +143,13 @@ class Admission:
                 detail = f"the budgets of {command.dataset!r} are in epsilon and do not accept rho"
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
-        source_digest = get_source_digest(command.source)
         # The replica that submitted `command` may not have applied the cold start yet.
         is_provisional = command.is_provisional or self._state.cold_start is not None
         rollback_id = self._state.rollback_id if is_provisional else None
         network = self._archive.get_network(network_snapshot_id)
         release_id = get_release_id(network_snapshot_id, statistic_ids)
         return Request(
-            follow_source(self._archive, release_id, source_digest, command.has_margin),
+            follow_source(self._archive, release_id, command.source_digest, command.has_margin),
             command.dataset,
             network_snapshot_id,
             command.definitions,
@@ -165,8 +157,8 @@ class Admission:
             [Requester(command.analyst, command.purpose, rollback_id)],
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
-            sources={command.source: command.analyst} if command.source else {},
-            senders={source_digest: Senders((command.analyst,))} if command.source else {},
+            source=command.source,
+            is_spelling_checked=bool(command.source_digest),
             has_margin=command.has_margin,
             restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
             rollback_id=self._state.rollback_id,
@@ -174,49 +166,37 @@ class Admission:
 
     def admit(self, command: Admit) -> bytes:
         """Return the id of the release, which is now saved or open, or raise `Refused`."""
-        self._registry.analysts.get_analyst(command.analyst)
-        if command.token_hash is not None:
-            self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
-        self._registry.get_dataset(command.dataset)
-        network_id = self.resolve_network(command)
-        if (
-            self.is_stale(command, network_id)
-            or self._may_miss_inherited_release(command)
-            or self.mechanisms.may_miss_release(command, network_id)
-        ):
-            raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
+        network_id = self._check_command(command)
         new_key = check_idempotency_key(self._archive, command)
-        try:
-            request = self.create_request(command, network_id)
-        except UnknownSource as error:
-            is_current = network_id == self._state.datasets[command.dataset].network_snapshot_id
-            if command.is_redirect_checked or is_current or not error.redirect.network_snapshot_id:
-                raise
-            # The redirect was logged after `command` was built, and may answer it too.
-            raise Refused(STALE_SCHEMA, "the release moved to a new roster meanwhile") from None
+        request = self.create_request(command, network_id)
         release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
-            if release_id in self._state.requests and not self._state.rules_version:
-                request = self._join_legacy_request(self._state.requests[release_id], command)
-            else:
-                request = self._join_or_open_request(request, command)
-            if new_key is not None and not self._state.rules_version:
-                request.idempotency_keys.append(new_key[0])
-            elif release_id not in self._state.requests:
-                move_redirected_key(self._archive, command, None)
+            request = self._join_or_open_request(request, command)
+            if release_id not in self._state.requests:
                 return release_id  # It is refused, so it binds no key.
-            elif new_key is not None or command.redirected_key is not None:
-                key_group = self._assign_key_group(request, command.source)
-        move_redirected_key(self._archive, command, key_group)
+            if new_key is not None:
+                key_group = self._assign_key_group(request)
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
         return release_id
 
+    def withdraw_request(self, request: Request, refusal: Refusal) -> None:
+        """Refuse `request` whatever its votes are, once no site but a dropped one can hold it."""
+        request.withdrawal = request.withdrawal or refusal
+        sites = self._archive.get_network(request.network_snapshot_id).record.sites
+        if request.attempt and len(request.dropped_sites) < len(sites):
+            return self._observer.on_withdrawn(request)
+        if request.attempt:
+            self.ledger.refund(request)
+        self._refuse_request(request, request.withdrawal)
+
     def close(self, entry: CloseAttempt) -> None:
         request = self._state.requests.get(entry.release_id)
         if request is None or request.attempt != entry.attempt or self._is_superseded(request):
             return
+        if isinstance(entry, Publish) and request.withdrawal:
+            return  # The operator abandoned it while this entry was being replicated.
         if isinstance(entry, Publish | Refuse) and entry.are_predecessors_void:
             record_void_attempts(self._state, request.supersedes)
         if isinstance(entry, Publish):
@@ -233,7 +213,9 @@ class Admission:
                 costs_quota = isinstance(entry, Readmit) and bool(self._state.rules_version)
                 self._charge_sites(request, entry.charged_sites, costs_quota)
             self.ledger.refund(request)
-            if isinstance(entry, Readmit):
+            if request.withdrawal:
+                self._refuse_request(request, request.withdrawal)
+            elif isinstance(entry, Readmit):
                 request.requires_charged_draws |= entry.requires_charged_draws
                 self._readmit_request(request, request.requesters)
             elif entry.is_personal:
@@ -303,12 +285,8 @@ class Admission:
 
     def retry_waiting(self, dataset_name: str | None = None) -> None:
         """Call after a change that can decide a waiting request of the dataset, or of any."""
-        if self._state.rules_version:
-            for name in [dataset_name] if dataset_name else self._state.datasets:
-                self._state.datasets[name].needs_retry = True
-        elif self.queue.waiting_count:
-            for request in [item for item in self._state.requests.values() if not item.attempt]:
-                self._retry_request(request)
+        for name in [dataset_name] if dataset_name else self._state.datasets:
+            self._state.datasets[name].needs_retry = True
 
     def supersede(self, dataset_name: str) -> None:
         """Admit again each request that needs a site which left the roster."""
@@ -377,17 +355,24 @@ class Admission:
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
 
-    def _assign_key_group(self, request: Request, source: bytes) -> int:
-        """Each source has its own group, since a drop can make it a separate request."""
-        if not request.senders:
-            request.key_groups = request.key_groups or [request.sequence]
-            return request.key_groups[0]
-        digest = get_source_digest(source) if source in request.sources else UNSTORED_SOURCE
-        if not request.senders[digest].key_groups:
-            key_group = self.queue.allocate_sequence()
-            request.key_groups = [*request.key_groups, key_group]
-            request.senders[digest] |= Senders(key_groups=(key_group,))
-        return request.senders[digest].key_groups[0]
+    def _assign_key_group(self, request: Request) -> int:
+        request.key_groups = request.key_groups or [request.sequence]
+        return request.key_groups[0]
+
+    def _check_command(self, command: Admit) -> bytes:
+        """Return the id of its network snapshot, or raise `Refused`."""
+        self._registry.analysts.get_analyst(command.analyst)
+        if command.token_hash is not None:
+            self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
+        self._registry.get_dataset(command.dataset)
+        network_id = self.resolve_network(command)
+        if (
+            self.is_stale(command, network_id)
+            or self._may_miss_inherited_release(command)
+            or self.mechanisms.may_miss_release(command, network_id)
+        ):
+            raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
+        return network_id
 
     def _has_other_forms(self, command: Admit) -> bool:
         """Return whether an equal request can have kept other definitions through a drop."""
@@ -431,11 +416,12 @@ class Admission:
         except Refused as error:
             error.refusal = add_earlier_release(self._state, self._archive, request, error.refusal)
             if error.refusal.code not in RETRYABLE_CODES:
-                move_redirected_key(self._archive, command, None)
-                if self._state.rules_version:
-                    release_retried_key(self._archive, command, existing)
+                self._release_key(command, existing)
             raise
         return request
+
+    def _release_key(self, command: Admit, existing: Request | None) -> None:
+        release_retried_key(self._archive, command, existing)
 
     def _join_request(self, request: Request, equal: Request, command: Admit) -> None:
         """Let `equal` share the open `request`. Sites judge only the payer, so check the others."""
@@ -448,30 +434,13 @@ class Admission:
         # A repeat is never rejected for load. Beyond the analyst's share, it is only not recorded.
         if not is_new or not self.queue.has_space(analyst, requester.size_bytes):
             equal.requesters = []
-        is_new_source = command.source and command.source not in request.sources
-        has_space = self.queue.has_space(analyst, len(command.source))
-        if is_new_source and not (has_space and len(request.sources) < MAX_SOURCES):
-            equal.sources, equal.senders = {}, {UNSTORED_SOURCE: Senders((analyst,))}
-        key_id = get_idempotency_id(analyst, command.idempotency_key or "")
-        is_only_key = request.idempotency_keys == [key_id] and not request.key_groups
-        with self.queue.update_request(request):
-            if is_only_key and not request.sources and len(request.requesters) == 1:
-                # This retry shows the source that version 0.5.0 did not log.
-                request.sources, request.senders = equal.sources, equal.senders
-            request.merge_requesters(equal)
-        if equal.requesters and not request.attempt and not request.target_network_id:
+        self._merge_request(request, equal, command)
+        if equal.requesters and not request.attempt:
             self._retry_request(request)
 
-    def _join_legacy_request(self, request: Request, command: Admit) -> Request:
-        if len(request.idempotency_keys) >= LEGACY_MAX_IDEMPOTENCY_KEYS:
-            raise Refused("rate_limited", "too many equal requests are pending; poll its id")
-        is_new = all(other.analyst != command.analyst for other in request.requesters)
-        if not request.attempt and is_new and len(request.requesters) < LEGACY_MAX_REQUESTERS:
-            self.policies.check_request(command, request)
-            with self.queue.update_request(request):
-                request.requesters.append(Requester(command.analyst, command.purpose))
-            self._retry_request(request)
-        return request
+    def _merge_request(self, request: Request, equal: Request, command: Admit) -> None:
+        with self.queue.update_request(request):
+            request.merge_requesters(equal)
 
     def _retry_request(self, request: Request) -> None:
         if self._is_superseded(request):
@@ -494,11 +463,12 @@ class Admission:
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
-        is_full = self.queue.waiting_count >= LEGACY_MAX_WAITING_REQUESTS
-        if not self._try_reserve_request(request) and is_full and not self._state.rules_version:
-            raise Refused("unavailable", "too many releases wait for reserved budget")
+        self._reserve_new_request(request)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
+
+    def _reserve_new_request(self, request: Request) -> None:
+        self._try_reserve_request(request)
 
     def _try_reserve_request(self, request: Request) -> bool:
         """Start an attempt if the request fits; raise `Refused` if it never can.
@@ -583,8 +553,8 @@ class Admission:
             request.restrictions,
         )
         self._archive.put_catalogue_entry(number, entry)
-        if release_id and request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
-            self._archive.put_source(number, min(sorted(request.sources), key=len))
+        if release_id and request.source:
+            self._archive.put_source(number, request.source)
         for site, time_ms in {"": request.vote_time_ms, **request.site_times_ms}.items():
             if time_ms:
                 requester = (request.analyst, request.requesters[0].purpose)

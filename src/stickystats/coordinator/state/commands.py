@@ -45,7 +45,7 @@ class Admit(Message, frozen=True, tag=1):
     # Those that the definitions read. An entry that version 0.3.0 or an earlier one logged has
     # `None`, and is replayed by that version's rules, so that it keeps its outcome.
     columns: tuple[str, ...] | None = None
-    # The body that the definitions were derived from, in case a roster change outdates them.
+    # The body, if the definitions are too large for the catalogue to write them as a request.
     source: bytes = b""
     has_margin: bool = False
     restricted_ids: IdsBySchema = msgspec.field(default_factory=dict)
@@ -54,9 +54,9 @@ class Admit(Message, frozen=True, tag=1):
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
     is_provisional: bool = False  # See `cold_start`.
-    # Bound to a superseded release that had not stored `source`. It moves to this request.
-    redirected_key: str | None = None
-    is_redirect_checked: bool = False  # The API found no successor that `source` can share.
+    redirected_key: str | None = None  # Only in logs of version 0.6.0.
+    is_redirect_checked: bool = False  # Likewise.
+    source_digest: bytes = b""  # Of the body; see `drops.redirects`.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -70,7 +70,7 @@ class BindIdempotencyKey(Message, frozen=True, tag=80):
 class ResolvedForm(Message, frozen=True):
     """The canonical form of some sources of an unresolved request, on its new network snapshot.
 
-    It has no `definitions` if the sources are invalid there.
+    It has no `definitions` if the sources are invalid there. Only in logs of version 0.6.0.
     """
 
     release_id: bytes
@@ -209,6 +209,14 @@ class ChangeRoster(Message, frozen=True, tag=23):
     discards_proposal: bool = False
 
 
+class AbandonReleases(Message, frozen=True, tag=25):
+    """Activate the approved roster, unless a release other than `release_ids` holds it too."""
+
+    dataset: str
+    roster_id: bytes
+    release_ids: tuple[bytes, ...]
+
+
 class RecordSiteCharges(Message, frozen=True, tag=16):
     """Charges that `site` has made on its own `snapshot`, and that a rollback lost here."""
 
@@ -325,6 +333,7 @@ Command = (
     | RemoveSite
     | UpdateSite
     | ChangeRoster
+    | AbandonReleases
 )
 
 
@@ -469,7 +478,7 @@ class ContinueSweeps(Message, frozen=True, tag=60):
 
 
 class ActivateRosters(Message, frozen=True, tag=61):
-    """Activates rosters for which `Dataset.is_draining` is set; see `commit.pooled_drain`."""
+    """Activates rosters for which `Dataset.is_draining` is set. Only in logs of version 0.6.0."""
 
     drained_roster_ids: tuple[bytes, ...] | None = None  # `None` stands for all.
 

@@ -2,8 +2,6 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
 from stickystats.coordinator.state.model import Refused, Request
@@ -33,16 +31,6 @@ def check_idempotency_key(
 
 def create_conflict_error(key: str) -> Refused:
     return Refused("idempotency_conflict", f"Idempotency-Key {key!r} was used with another request")
-
-
-def move_redirected_key(archive: Archive, command: Admit, key_group: int | None) -> None:
-    """Move `command.redirected_key` to `key_group`, or release it if that is `None`."""
-    if command.redirected_key is None:
-        return
-    idempotency_id = get_idempotency_id(command.analyst, command.redirected_key)
-    if (record := archive.get_idempotency(idempotency_id)) is not None:
-        moved = None if key_group is None else replace(record, key_group=key_group)
-        archive.put_idempotency(idempotency_id, moved)
 
 
 def release_retried_key(archive: Archive, command: Admit, request: Request | None) -> None:

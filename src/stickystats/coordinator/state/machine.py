@@ -9,8 +9,11 @@ from stickystats.coordinator.state import cold_start, commands, numbering
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
+from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.earlier import index_legacy_releases
 from stickystats.coordinator.state.idempotency import bind_idempotency_key
+from stickystats.coordinator.state.legacy.admission import LegacyAdmission
+from stickystats.coordinator.state.legacy.upgrade import upgrade_to_rules_1, upgrade_to_rules_2
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Outcome,
@@ -28,8 +31,6 @@ from stickystats.coordinator.state.rollback import (
     may_have_lost_quota_charge,
     record_reopened_attempts,
 )
-from stickystats.coordinator.state.settlement import settle_attempts, update_settling_flag
-from stickystats.coordinator.state.upgrade import upgrade_state
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
@@ -49,8 +50,8 @@ class CoordinatorMachine:
         self._records = records
         self.archive = Archive(records)
         self.registry = Registry(self.state, self.archive)
-        self.admission = Admission(self.state, self.archive, self.registry, observer)
-        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
+        self._observer = observer
+        self._create_admission()
         # Of the latest documents that matched no attempt. Not replicated.
         self.unmatched_release_ids: deque[bytes] = deque(maxlen=MAX_UNMATCHED_IDS)
         self.sweep_entry_count = 0  # `ContinueSweeps` entries that this object has applied.
@@ -91,7 +92,11 @@ class CoordinatorMachine:
             if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
                 self._refresh_datasets()
         if self.state.rules_version and not rules_version:
-            upgrade_state(self.state, self.admission)
+            upgrade_to_rules_1(self.state, self.admission)
+        if rules_version < 2 <= self.state.rules_version:
+            self._create_admission()
+            upgrade_to_rules_2(self.state, self.admission)
+            self._activate_held_rosters()
         if isinstance(entry, commands.Submission) and isinstance(
             entry.command, commands.Admit | commands.BindIdempotencyKey | commands.RecordOutcome
         ):
@@ -100,6 +105,11 @@ class CoordinatorMachine:
         if not isinstance(entry, commands.CloseBatch | commands.CloseAttempt):
             self.admission.clear_caches()
         self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
+
+    def _create_admission(self) -> None:
+        admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission
+        self.admission = admission_class(self.state, self.archive, self.registry, self._observer)
+        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
 
     def _continue_sweeps(self, *, only_new: bool) -> None:
         superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
@@ -163,7 +173,9 @@ class CoordinatorMachine:
             self.registry.record_position(site, position)
         for release_id, attempt, signatures in entry.votes:
             request = self.state.requests.get(release_id)
-            if request is not None and request.attempt == attempt:
+            if request is None or request.attempt != attempt:
+                continue
+            if self.admission.supersession.decide_request(request):
                 request.vote_signatures.setdefault(attempt, signatures)
                 if not request.vote_time_ms:
                     request.vote_time_ms, request.site_times_ms = entry.time_ms, entry.site_times_ms
@@ -179,6 +191,23 @@ class CoordinatorMachine:
                 message = "the document of release %s matches no attempt: attempt=%d"
                 logger.error(message, entry.release_id.hex(), entry.attempt)
             self.admission.close(entry)
+        if self.state.rules_version >= 2:
+            self._activate_held_rosters()
+
+    def _activate_held_rosters(self) -> None:
+        if any(dataset.is_draining for dataset in self.state.datasets.values()):
+            self._refresh_datasets()
+
+    def _abandon_releases(self, command: commands.AbandonReleases) -> None:
+        dataset = self.registry.get_dataset(command.dataset)
+        if dataset.roster_id == command.roster_id:
+            return
+        if dataset.proposed_roster_id != command.roster_id or not dataset.is_draining:
+            raise ValueError("the proposed roster has changed, or is not approved by every site")
+        requests = self.admission.supersession.list_holding_requests(command.roster_id)
+        if not set(command.release_ids).issuperset(request.release_id for request in requests):
+            raise ValueError("other releases now hold the roster change too; repeat the command")
+        self._refresh_datasets([command.dataset])
 
     def _is_attempt_known(self, entry: commands.Publish) -> bool:
         """Only a publication or a supersession can end an attempt that every site committed."""
@@ -233,7 +262,11 @@ class CoordinatorMachine:
             if isinstance(command, commands.RecordOutcome):
                 return Outcome(command.release_id, command.refusal)
             if isinstance(command, commands.ResolveRequest):
-                self.admission.supersession.resolve_request(command)
+                if isinstance(self.admission, LegacyAdmission):
+                    self.admission.supersession.resolve_request(command)
+                return Outcome()
+            if isinstance(command, commands.AbandonReleases):
+                self._abandon_releases(command)
                 return Outcome()
             if isinstance(command, commands.RecordSiteCharges):
                 self.admission.record_site_charges(command)
@@ -295,6 +328,8 @@ class CoordinatorMachine:
     def _list_drained_names(
         self, entry: commands.RecordSiteEvent | commands.ActivateRosters
     ) -> list[str]:
+        if self.state.rules_version >= 2:
+            return []
         datasets, roster_ids = self.state.datasets.items(), entry.drained_roster_ids
         if roster_ids is not None:
             return [name for name, item in datasets if item.proposed_roster_id in roster_ids]
@@ -302,9 +337,9 @@ class CoordinatorMachine:
         return [name for name, item in datasets if is_activation or not item.is_draining]
 
     def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:
-        """In `drained_names`, the leader has let the committed pooled attempts finish."""
+        """In `drained_names`, no decided attempt holds the proposed roster."""
         for name in self.state.datasets:
-            needs_drain = self.admission.supersession.ends_pooled_attempt
+            needs_drain = self.admission.supersession.is_roster_held
             is_drained = name in drained_names or not self.state.rules_version
             is_roster_activated = self.registry.refresh_dataset(
                 name, None if is_drained else needs_drain

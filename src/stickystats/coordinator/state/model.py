@@ -12,10 +12,9 @@ from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
 MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
-MAX_REQUESTERS, MAX_SOURCES = 1024, 16  # Per request.
-UNSTORED_SOURCE = b""  # Stands for the digest of each source beyond a limit.
+MAX_REQUESTERS = 1024  # Per request.
 REQUESTER_OVERHEAD_BYTES = 128
-RULES_VERSION = 1  # See `CoordinatorState.rules_version`.
+RULES_VERSION = 2  # See `CoordinatorState.rules_version`.
 
 QuotaLimit = int | Literal["default"] | None  # `None` is no limit.
 
@@ -117,7 +116,7 @@ class Dataset(msgspec.Struct):
     aliased_schemas: list[bytes] = []  # Their content, which a restored site needs.
     withdrawn_schema_versions: list[int] = []
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
-    is_draining: bool = False  # The proposed roster waits only for an `ActivateRosters`.
+    is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
     # See `rollback.record_obsolete_rosters`. The operator's next roster change resets it to `None`.
     obsolete_roster_ids: list[bytes] | None = None
@@ -179,10 +178,12 @@ def get_source_digest(source: bytes) -> bytes:
 class Request(msgspec.Struct):
     """An accepted request. Its life:
 
-    waiting (attempt 0) -> reserved (attempt > 0) -> published
+    waiting (attempt 0) -> reserved (attempt > 0) -> decided -> published
     waiting -> refused      what is charged already rules it out
     reserved -> refused     every site has acknowledged the abort
-    either -> superseded    a site that it needs left the roster
+    reserved -> decided     every site's yes is logged, so a commit may be sent
+    reserved -> withdrawn   the coordinator aborts it, whatever the votes, and then refuses it
+    decided -> superseded   a site that it needs left the roster; see `drops.supersession`
 
     Only a reserved request holds budget and quota, and only it is sent to sites.
     """
@@ -204,19 +205,23 @@ class Request(msgspec.Struct):
     key_groups: list[int] = []  # See `IdempotencyRecord`.
     extra_quota: dict[str, int] = {}  # The `extra` amounts, by site, of the reserved quota.
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `refusals`.
-    # Each `Admit.source` that it answers, with its first sender. Empty if version 0.5.0 or an
-    # earlier one admitted it.
-    sources: dict[bytes, str] = {}
-    senders: dict[bytes, Senders] = {}  # By the digest of a source, or by `UNSTORED_SOURCE`.
-    has_margin: bool = False  # In any source.
+    source: bytes = b""  # As in `Admit`.
+    has_margin: bool = False  # In the body of any requester.
+    is_spelling_checked: bool = False  # False if admitted by version 0.5.0 or an earlier one.
     inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
     vote_time_ms: int = 0
     requires_charged_draws: bool = False  # As in `Readmit`.
-    target_network_id: bytes = b""  # Set while it is unresolved; see `supersession`.
     site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
     restrictions: tuple[Restriction, ...] = ()
     rollback_id: bytes = b""  # That of the state at admission.
+    is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
+    withdrawal: Refusal | None = None  # The answer, once the sites have acknowledged the abort.
+    dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
+    # Only in checkpoints of version 0.6.0; see `legacy.sources`.
+    sources: dict[bytes, str] = {}
+    senders: dict[bytes, Senders] = {}
+    target_network_id: bytes = b""
 
     @property
     def is_legacy(self) -> bool:
@@ -234,7 +239,7 @@ class Request(msgspec.Struct):
     def list_sizes(self) -> list[tuple[str, int]]:
         """Return the size in bytes of each part, with the analyst whose share it takes."""
         return [
-            (self.analyst, self.size_bytes),
+            (self.analyst, self.size_bytes + len(self.source)),
             *[(item.analyst, item.size_bytes) for item in self.requesters],
             *[(analyst, len(source)) for source, analyst in self.sources.items()],
         ]
@@ -244,6 +249,7 @@ class Request(msgspec.Struct):
             self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
         )
         request.vote_signatures, request.vote_time_ms, request.site_times_ms = {}, 0, {}
+        request.is_decided = False
         return request
 
     def merge_requesters(self, other: "Request") -> None:
@@ -254,38 +260,6 @@ class Request(msgspec.Struct):
         self.personal_refusals = self.personal_refusals | other.personal_refusals
         for requester in self.requesters:
             self.personal_refusals.pop(requester.analyst, None)
-        if not self.sources or not other.list_source_digests():
-            self.sources, self.senders = {}, {}
-            return
-        senders = {digest: self.get_senders(digest) for digest in self.list_source_digests()}
-        for digest in other.list_source_digests():
-            senders[digest] = senders.get(digest, Senders()) | other.get_senders(digest)
-        self.sources, self.senders = self.sources | other.sources | self.sources, senders
-
-    def list_source_digests(self) -> list[bytes]:
-        return list(self.senders or map(get_source_digest, self.sources))
-
-    def get_senders(self, source_digest: bytes) -> Senders:
-        """Without a record of them, every requester counts as a sender."""
-        if source_digest in self.senders:
-            return self.senders[source_digest]
-        return Senders(tuple(item.analyst for item in self.requesters), tuple(self.key_groups))
-
-    def select_sources(self, digests: tuple[bytes, ...]) -> "Request":
-        """Return a copy that answers only the senders of the sources with `digests`."""
-        senders = {digest: self.get_senders(digest) for digest in digests}
-        analysts = {name for item in senders.values() for name in item.analysts}
-        return msgspec.structs.replace(
-            self,
-            requesters=[item for item in self.requesters if item.analyst in analysts],
-            key_groups=[group for item in senders.values() for group in item.key_groups],
-            sources={
-                source: analyst
-                for source, analyst in self.sources.items()
-                if get_source_digest(source) in digests
-            },
-            senders=senders,
-        )
 
 
 class Session(msgspec.Struct):

@@ -10,7 +10,6 @@ from typing import Protocol
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.holders import add_count
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
-from stickystats.query.pooled import read_mechanism
 
 MAX_OPEN_REQUESTS_PER_ANALYST = 512
 # Any analyst may use the shared part of each capacity. The rest is divided equally among all
@@ -25,6 +24,8 @@ class Observer(Protocol):
     """Volatile listeners. They must not change the replicated state."""
 
     def on_reserved(self, request: Request) -> None: ...
+
+    def on_withdrawn(self, request: Request) -> None: ...
 
     def on_closed(self, request: Request) -> None: ...
 
@@ -45,8 +46,7 @@ class OpenRequests:
         self.payer_counts: Counter[str] = Counter()
         self.network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         self.roster_counts: Counter[bytes] = Counter()  # By roster id.
-        self.pooled_attempt_counts: Counter[bytes] = Counter()  # By roster id.
-        self.unresolved: dict[bytes, Request] = {}  # See `supersession`. In no fixed order.
+        self.decided: dict[bytes, Request] = {}  # By release id, in no fixed order.
         for request in state.requests.values():
             self._index_request(request, 1)
 
@@ -99,12 +99,15 @@ class OpenRequests:
 
     @contextmanager
     def update_request(self, request: Request) -> Iterator[None]:
-        """Enclose every change to the attempt, requesters, sources or target of an open request."""
+        """Enclose every change to the attempt or the requesters of an open request."""
         self._index_request(request, -1)
         try:
             yield
         finally:
             self._index_request(request, 1)
+
+    def record_decision(self, request: Request) -> None:
+        request.is_decided, self.decided[request.release_id] = True, request
 
     def number_legacy_requests(self) -> None:
         for request in self._state.requests.values():
@@ -137,13 +140,11 @@ class OpenRequests:
         add_count(self.network_counts, network_id, sign)
         network = self._archive.get_network(request.target_network_id or network_id)
         add_count(self.roster_counts, network.record.roster_id, sign)
-        if request.attempt and read_mechanism(request.definitions[0]):
-            add_count(self.pooled_attempt_counts, network.record.roster_id, sign)
         for analyst, size_bytes in request.list_sizes():
             self._total_bytes += sign * size_bytes
             add_count(self._bytes_by_analyst, analyst, sign * size_bytes)
         indexes = [self._by_requester[requester.analyst] for requester in request.requesters]
-        for index in [*indexes, self.unresolved] if request.target_network_id else indexes:
+        for index in [*indexes, self.decided] if request.is_decided else indexes:
             if sign > 0:
                 index[release_id] = request
             else:

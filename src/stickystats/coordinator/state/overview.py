@@ -7,6 +7,7 @@ import msgspec
 
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.schemas import find_snapshot_version, has_latest_schema
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.roster import get_key_fingerprint
 
 # An RPC on the group port with an empty payload, which returns a `NetworkOverview`.
@@ -30,6 +31,14 @@ class MemberOverview(msgspec.Struct):
     pending_steps: list[PendingStep]
 
 
+class HoldingRelease(msgspec.Struct):
+    """A decided release for which an approved roster waits; see `drops.supersession`."""
+
+    id: str
+    analyst: str
+    cost: str  # The most that a site has charged for it, in the unit of the budgets.
+
+
 class DatasetOverview(msgspec.Struct):
     name: str
     unit: str
@@ -38,6 +47,7 @@ class DatasetOverview(msgspec.Struct):
     roster: str
     proposed_roster: str | None
     sites: list[MemberOverview]
+    holding_releases: list[HoldingRelease]
 
 
 class NetworkOverview(msgspec.Struct):
@@ -103,4 +113,19 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         dataset.roster_id.hex(),
         None if dataset.proposed_roster_id is None else dataset.proposed_roster_id.hex(),
         members,
+        list_holding_releases(machine, name),
     )
+
+
+def list_holding_releases(machine: CoordinatorMachine, name: str) -> list[HoldingRelease]:
+    dataset = machine.state.datasets[name]
+    if not dataset.is_draining or dataset.proposed_roster_id is None:
+        return []
+    return [
+        HoldingRelease(
+            request.release_id.hex(), request.analyst, format_amount(sum(request.costs.values()))
+        )
+        for request in machine.admission.supersession.list_holding_requests(
+            dataset.proposed_roster_id
+        )
+    ]

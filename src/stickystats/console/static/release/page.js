@@ -122,12 +122,6 @@ export async function showRelease(container, context) {
   try {
     blob = await waitForDocument(container, parameter, signal);
   } catch (error) {
-    if (error.code === "release_split") {
-      throw new Error(
-        "A roster change separated the requests that shared this id. Each has its own release, " +
-          "which may have been charged. Find yours in the catalogue, or enter the request again.",
-      );
-    }
     if (error.status !== REFUSED_STATUS) throw error;
     const heading = createHeading("Refused request", "Nothing was charged for it.");
     return setChildren(container, heading, createError(error));

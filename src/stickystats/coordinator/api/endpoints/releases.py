@@ -34,14 +34,12 @@ from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call, RecordOutcome
-from stickystats.coordinator.state.idempotency import check_idempotency_key
-from stickystats.coordinator.state.model import Refused, Request
-from stickystats.coordinator.state.redirects import (
-    SPLIT_RELEASE_REFUSAL,
-    UnknownSource,
+from stickystats.coordinator.state.drops.redirects import (
     follow_analyst,
     follow_source,
 )
+from stickystats.coordinator.state.idempotency import check_idempotency_key
+from stickystats.coordinator.state.model import Refused, Request
 from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
@@ -102,10 +100,7 @@ class ReleaseHandlers:
             result := await self._wait_for_response(caller, release_id, deadline_s), Redirect
         ):
             archive = self._backend.machine.archive
-            try:
-                release_id = follow_source(archive, release_id, request.source_digest)
-            except UnknownSource:  # Only the body can select a target.
-                raise convert_refusal(SPLIT_RELEASE_REFUSAL) from None
+            release_id = follow_source(archive, release_id, request.source_digest)
         return result
 
     async def get_release(self, request: ApiRequest) -> ApiResponse:

@@ -1,4 +1,4 @@
-"""Settles superseded attempts with the sites that were dropped from them.
+"""Settles superseded and withdrawn attempts with the sites that were dropped from them.
 
 Such a site may have committed an attempt, or may still get a delayed commit. Only its answer to an
 abort is final, so the coordinator keeps each attempt until the site, whenever it next connects, has
@@ -7,8 +7,8 @@ given one. Until then the site cannot return to the dataset's roster.
 A site that was also rolled back cannot tell whether it committed. It keeps the charge unless no
 commit was sent, or a remaining site's vote on the successor shows that the attempt cannot open.
 
-A superseded pooled attempt has no successor that inherits its draws, so the sites that stay settle
-it too. Until they have, the coordinator does not know their budgets, and new requests wait.
+Version 0.6.0 also settled a pooled attempt with the sites that stayed. While such a site has not
+answered, the coordinator does not know its budget, and new requests wait.
 """
 
 from collections.abc import Iterator
@@ -36,7 +36,7 @@ def add_unsettled_attempt(
     record = UnsettledAttempt(
         request.network_snapshot_id, request.definitions, costs, request.restrictions, payer
     )
-    is_void = not state.may_have_sent_commit(request)
+    is_void = not request.is_decided and not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
         archive.put_unsettled_attempt(number, record)
         # An earlier drop can have merged the request, and refunded its first payer's reservation.

@@ -1,4 +1,4 @@
-"""Moves the open requests that need a dropped site to the new roster.
+"""How versions up to 0.6.0 moved the open requests that need a dropped site to the new roster.
 
 An attempt *keeps its votes* if some of its sites stay. It continues with only those, and with its
 definitions, costs and draws. The archive records the context in which it was canonicalized, so
@@ -11,63 +11,51 @@ canonicalized its sources again, outside `apply`, and has logged the result in a
 Sources that are no longer equivalent then become separate requests.
 """
 
-from collections.abc import Callable
-
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.archive import Archive, Redirect, Saved
+from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
-from stickystats.coordinator.state.ledger import Ledger
+from stickystats.coordinator.state.drops.settlement import (
+    add_unsettled_attempt,
+    update_settling_flag,
+)
+from stickystats.coordinator.state.drops.supersession import Supersession
+from stickystats.coordinator.state.legacy.sources import (
+    UNSTORED_SOURCE,
+    create_redirect,
+    merge_requests,
+    select_sources,
+)
 from stickystats.coordinator.state.lost_rosters import (
     has_lost_outcome,
     is_replacement_recovered,
     list_successor_network_ids,
 )
 from stickystats.coordinator.state.model import (
-    UNSTORED_SOURCE,
-    CoordinatorState,
     Request,
     Senders,
     get_source_digest,
 )
-from stickystats.coordinator.state.open_requests import OpenRequests
-from stickystats.coordinator.state.pooled import PooledMechanisms
-from stickystats.coordinator.state.redirects import UNRESOLVABLE_REFUSAL, create_redirect
 from stickystats.coordinator.state.refusals import refuse_request
-from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import (
     assign_restrictions,
-    create_restrictions,
     list_older_schemas,
     select_statistic,
 )
-from stickystats.coordinator.state.settlement import add_unsettled_attempt, update_settling_flag
 from stickystats.privacy.amounts import parse_amount
-from stickystats.protocol.messages import Restriction, get_restricted_ids
+from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.pooled import read_mechanism
 from stickystats.query.restriction import has_category
 
+UNRESOLVABLE_REFUSAL = Refusal(
+    "snapshot_retired",
+    "the roster changed, and the request can have another canonical form on the current snapshot; "
+    "send it again for that snapshot",
+)
 
-class Supersession:
-    def __init__(
-        self,
-        state: CoordinatorState,
-        archive: Archive,
-        registry: Registry,
-        queue: OpenRequests,
-        ledger: Ledger,
-        mechanisms: PooledMechanisms,
-        reserve_request: Callable[[Request], None],
-    ) -> None:
-        self._state = state
-        self._archive = archive
-        self._registry = registry
-        self._queue = queue
-        self._ledger = ledger
-        self._mechanisms = mechanisms
-        self._reserve_request = reserve_request
 
+class LegacySupersession(Supersession):
     def needs_dropped_site(self, request: Request) -> bool:
         """A drop that a rollback lost counts even if the site has returned since."""
         network_id = request.target_network_id or request.network_snapshot_id
@@ -78,13 +66,17 @@ class Supersession:
             and bool(list_successor_network_ids(self._archive, request))
         )
 
-    def ends_pooled_attempt(self, roster_id: bytes) -> bool:
+    def is_roster_held(self, roster_id: bytes) -> bool:
         """Return whether the activation of the roster would supersede a pooled attempt."""
         roster = self._archive.get_roster(roster_id)
         return any(
-            item.dataset == roster.dataset and not set(item.site_names) <= set(roster.site_names)
-            for item in map(self._archive.get_roster, self._queue.pooled_attempt_counts)
+            read_mechanism(request.definitions[0]) and self._list_lost_sites(request, roster_id)
+            for request in self._state.requests.values()
+            if request.attempt and request.dataset == roster.dataset
         )
+
+    def decide_request(self, request: Request) -> bool:
+        return True
 
     def start_sweep(self, name: str) -> None:
         """Call when a roster of the dataset has become active."""
@@ -97,15 +89,6 @@ class Supersession:
             requests = [item for item in self._state.requests.values() if item.dataset == name]
             self._supersede_requests(name, requests, transitional_ids)
 
-    def continue_sweep(self, name: str) -> None:
-        dataset = self._state.datasets[name]
-        if (sweep := dataset.supersession_sweep) is None or not dataset.is_superseding:
-            return
-        requests = self._queue.advance_sweep(sweep, name, only_waiting=False)
-        self._supersede_requests(name, requests, dataset.successor_roster_ids)
-        if sweep.is_finished:
-            dataset.supersession_sweep, dataset.successor_roster_ids = None, {}
-
     def resolve_request(self, command: ResolveRequest) -> None:
         """Ignore a `command` whose inputs have changed. The leader then makes another."""
         old, network_id = self._state.requests.get(command.release_id), command.network_snapshot_id
@@ -117,7 +100,7 @@ class Supersession:
         is_current = mechanisms <= {None, self._mechanisms.get_current(network_id)}
         if digests != set(map(get_source_digest, old.sources)) or not is_current:
             return
-        parts = [(old.select_sources(form.source_digests), form) for form in forms]
+        parts = [(select_sources(old, form.source_digests), form) for form in forms]
         successors = [
             (part, request)
             for part, form in parts
@@ -135,7 +118,7 @@ class Supersession:
         for part, request in successors:
             targets |= dict.fromkeys(map(get_source_digest, part.sources), request.release_id)
             ended_groups.difference_update(part.key_groups)
-            self._add_successor(part, request, keeps_votes=False)
+            self._add_legacy_successor(part, request, keeps_votes=False)
         for key_group in sorted(ended_groups):
             self._archive.release_key_group(key_group)
         old.target_network_id = successors[0][1].target_network_id or network_id
@@ -210,10 +193,10 @@ class Supersession:
                 roster_id = successor_roster_ids.get(network.record.roster_id, roster_id)
             network_id = self._registry.create_network(name, roster_id, snapshots)
             assert network_id is not None
-            self._supersede_request(request, network_id, keeps_votes)
+            self._move_request(request, network_id, keeps_votes)
         update_settling_flag(self._state, self._archive, name)
 
-    def _supersede_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
+    def _move_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
         is_lost = has_lost_outcome(self._state, self._archive, old)
         if is_lost := is_lost or is_replacement_recovered(self._state, self._archive, old):
             old.requires_charged_draws = True
@@ -245,7 +228,7 @@ class Supersession:
             redirect = Redirect(request.release_id, network_snapshot_id=network_id)
         self._archive.put_redirect(old.release_id, redirect)
         self._queue.remove_request(old)
-        self._add_successor(old, request, keeps_votes)
+        self._add_legacy_successor(old, request, keeps_votes)
 
     def _can_widen_intervals(self, old: Request, network_id: bytes) -> bool:
         """Return whether the costs of `old` can give a total more noise on `network_id`."""
@@ -285,21 +268,6 @@ class Supersession:
                 archive.add_inherited_contexts(identifier, contexts)
         return request
 
-    def _keep_restrictions(self, old: Request, network_id: bytes) -> tuple[Restriction, ...]:
-        """Return those of the sites that have the same snapshot in `network_id`."""
-        if not old.restrictions:
-            return ()
-        old_snapshots = self._archive.get_network(old.network_snapshot_id).snapshots_by_site
-        return create_restrictions(
-            {
-                site: get_restricted_ids(old.restrictions, site)
-                for site, snapshot in self._archive.get_network(
-                    network_id
-                ).snapshots_by_site.items()
-                if old_snapshots.get(site) == snapshot
-            }
-        )
-
     def _list_other_contexts(
         self, request: Request, network_id: bytes, has_margin: bool
     ) -> list[tuple[int, int]]:
@@ -322,7 +290,7 @@ class Supersession:
     def _refuse_request(self, request: Request) -> None:
         refuse_request(self._state, self._archive, self._queue, request, UNRESOLVABLE_REFUSAL)
 
-    def _add_successor(self, old: Request, request: Request, keeps_votes: bool) -> None:
+    def _add_legacy_successor(self, old: Request, request: Request, keeps_votes: bool) -> None:
         """Let `request`, or the release that has its id already, answer the removed `old`."""
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if is_saved and self._state.rules_version:
@@ -335,7 +303,7 @@ class Supersession:
                 with self._queue.update_request(existing):
                     existing.idempotency_keys += old.idempotency_keys
                     existing.requires_charged_draws &= old.requires_charged_draws
-                    return existing.merge_requesters(old)
+                    return merge_requests(existing, old)
             if existing.attempt:
                 self._ledger.refund(existing)
                 request.requesters = existing.requesters
@@ -345,7 +313,7 @@ class Supersession:
         for predecessor in predecessors:
             request.idempotency_keys += predecessor.idempotency_keys
             if self._state.rules_version:
-                request.merge_requesters(predecessor)
+                merge_requests(request, predecessor)
             if predecessor.attempt and (keeps_votes or predecessor is existing):
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
                 request.vote_signatures |= predecessor.vote_signatures

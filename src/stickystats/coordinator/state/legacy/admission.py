@@ -1,0 +1,157 @@
+"""Where the admission of versions up to 0.6.0 differs from the current one."""
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.state.admission import STALE_SCHEMA, Admission
+from stickystats.coordinator.state.archive import (
+    MAX_BYTES_WITHOUT_SOURCE,
+    Archive,
+    IdempotencyRecord,
+    Saved,
+    get_idempotency_id,
+)
+from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.drops.redirects import MissingTarget
+from stickystats.coordinator.state.idempotency import check_idempotency_key
+from stickystats.coordinator.state.legacy.sources import (
+    MAX_SOURCES,
+    UNSTORED_SOURCE,
+    merge_requests,
+)
+from stickystats.coordinator.state.legacy.supersession import (
+    UNRESOLVABLE_REFUSAL,
+    LegacySupersession,
+)
+from stickystats.coordinator.state.model import (
+    Refused,
+    Request,
+    Requester,
+    Senders,
+    get_source_digest,
+)
+
+# The limits under `rules_version` 0. The last two are per request.
+LEGACY_MAX_WAITING_REQUESTS = 1024
+LEGACY_MAX_REQUESTERS = 256
+LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
+
+
+class LegacyAdmission(Admission):
+    _supersession_class = LegacySupersession
+    supersession: LegacySupersession
+
+    def create_request(self, command: Admit, network_snapshot_id: bytes) -> Request:
+        digest = command.source_digest or get_source_digest(command.source)
+        current_command = replace(command, source=b"", source_digest=digest)
+        request = super().create_request(current_command, network_snapshot_id)
+        request.is_spelling_checked = False  # As in a checkpoint. The upgrade sets it.
+        if command.source:
+            request.sources = {command.source: command.analyst}
+            request.senders = {digest: Senders((command.analyst,))}
+        return request
+
+    def admit(self, command: Admit) -> bytes:
+        """Return the id of the release, which is now saved or open, or raise `Refused`."""
+        network_id = self._check_command(command)
+        new_key = check_idempotency_key(self._archive, command)
+        try:
+            request = self.create_request(command, network_id)
+        except MissingTarget as error:
+            is_current = network_id == self._state.datasets[command.dataset].network_snapshot_id
+            if command.is_redirect_checked or is_current or not error.redirect.network_snapshot_id:
+                raise Refused(UNRESOLVABLE_REFUSAL.code, UNRESOLVABLE_REFUSAL.detail) from None
+            # The redirect was logged after `command` was built, and may answer it too.
+            raise Refused(STALE_SCHEMA, "the release moved to a new roster meanwhile") from None
+        release_id, key_group = request.release_id, 0
+        if not isinstance(self._archive.get_release(release_id), Saved):
+            if release_id in self._state.requests and not self._state.rules_version:
+                request = self._join_legacy_request(self._state.requests[release_id], command)
+            else:
+                request = self._join_or_open_request(request, command)
+            if new_key is not None and not self._state.rules_version:
+                request.idempotency_keys.append(new_key[0])
+            elif release_id not in self._state.requests:
+                move_redirected_key(self._archive, command, None)
+                return release_id  # It is refused, so it binds no key.
+            elif new_key is not None or command.redirected_key is not None:
+                key_group = self._assign_source_key_group(request, command.source)
+        move_redirected_key(self._archive, command, key_group)
+        if new_key is not None:
+            record = IdempotencyRecord(new_key[1], network_id, key_group)
+            self._archive.put_idempotency(new_key[0], record)
+        return release_id
+
+    def retry_waiting(self, dataset_name: str | None = None) -> None:
+        if self._state.rules_version:
+            super().retry_waiting(dataset_name)
+        elif self.queue.waiting_count:
+            for request in [item for item in self._state.requests.values() if not item.attempt]:
+                self._retry_request(request)
+
+    def _assign_source_key_group(self, request: Request, source: bytes) -> int:
+        """Each source has its own group, since a drop can make it a separate request."""
+        if not request.senders:
+            return self._assign_key_group(request)
+        digest = get_source_digest(source) if source in request.sources else UNSTORED_SOURCE
+        if not request.senders[digest].key_groups:
+            key_group = self.queue.allocate_sequence()
+            request.key_groups = [*request.key_groups, key_group]
+            request.senders[digest] |= Senders(key_groups=(key_group,))
+        return request.senders[digest].key_groups[0]
+
+    def _release_key(self, command: Admit, existing: Request | None) -> None:
+        move_redirected_key(self._archive, command, None)
+        if self._state.rules_version:
+            super()._release_key(command, existing)
+
+    def _merge_request(self, request: Request, equal: Request, command: Admit) -> None:
+        analyst = command.analyst
+        is_new_source = command.source and command.source not in request.sources
+        has_space = self.queue.has_space(analyst, len(command.source))
+        if is_new_source and not (has_space and len(request.sources) < MAX_SOURCES):
+            equal.sources, equal.senders = {}, {UNSTORED_SOURCE: Senders((analyst,))}
+        key_id = get_idempotency_id(analyst, command.idempotency_key or "")
+        is_only_key = request.idempotency_keys == [key_id] and not request.key_groups
+        with self.queue.update_request(request):
+            if is_only_key and not request.sources and len(request.requesters) == 1:
+                # This retry shows the source that version 0.5.0 did not log.
+                request.sources, request.senders = equal.sources, equal.senders
+            merge_requests(request, equal)
+
+    def _join_legacy_request(self, request: Request, command: Admit) -> Request:
+        if len(request.idempotency_keys) >= LEGACY_MAX_IDEMPOTENCY_KEYS:
+            raise Refused("rate_limited", "too many equal requests are pending; poll its id")
+        is_new = all(other.analyst != command.analyst for other in request.requesters)
+        if not request.attempt and is_new and len(request.requesters) < LEGACY_MAX_REQUESTERS:
+            self.policies.check_request(command, request)
+            with self.queue.update_request(request):
+                request.requesters.append(Requester(command.analyst, command.purpose))
+            self._retry_request(request)
+        return request
+
+    def _retry_request(self, request: Request) -> None:
+        if not request.target_network_id:
+            super()._retry_request(request)
+
+    def _reserve_new_request(self, request: Request) -> None:
+        is_full = self.queue.waiting_count >= LEGACY_MAX_WAITING_REQUESTS
+        if not self._try_reserve_request(request) and is_full and not self._state.rules_version:
+            raise Refused("unavailable", "too many releases wait for reserved budget")
+
+    def _add_to_catalogue(
+        self, request: Request, release_id: bytes | None, network_snapshot_id: bytes
+    ) -> int:
+        number = super()._add_to_catalogue(request, release_id, network_snapshot_id)
+        if release_id and request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
+            self._archive.put_source(number, min(sorted(request.sources), key=len))
+        return number
+
+
+def move_redirected_key(archive: Archive, command: Admit, key_group: int | None) -> None:
+    """Move `command.redirected_key` to `key_group`, or release it if that is `None`."""
+    if command.redirected_key is None:
+        return
+    idempotency_id = get_idempotency_id(command.analyst, command.redirected_key)
+    if (record := archive.get_idempotency(idempotency_id)) is not None:
+        moved = None if key_group is None else replace(record, key_group=key_group)
+        archive.put_idempotency(idempotency_id, moved)

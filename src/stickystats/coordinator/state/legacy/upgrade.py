@@ -1,0 +1,42 @@
+"""Converts the state of an earlier version, in the entry that raises `rules_version`."""
+
+from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE
+from stickystats.coordinator.state.model import Account, CoordinatorState
+from stickystats.protocol.messages import Refusal
+
+UNRESOLVED_REFUSAL = Refusal(
+    "roster_changed", "a site left the roster while the request was pending; send it again"
+)
+
+
+def upgrade_to_rules_1(state: CoordinatorState, admission: Admission) -> None:
+    # Each replica has replayed the old log from its own checkpoint. The wording of old outcomes and
+    # the division of the accounts depend on where that was. No old process still awaits an outcome.
+    state.sessions.clear()
+    for dataset in state.datasets.values():
+        dataset.account_offsets = dataset.accounts
+        dataset.common_account, dataset.common_sites = Account(), ()
+    admission.clear_caches()
+    state.unindexed_entry_count = state.catalogue_size
+    admission.queue.number_legacy_requests()
+    ledger = admission.ledger
+    ledger.quotas.restore_legacy_charges()
+    for request in state.requests.values():
+        if request.attempt:
+            ledger.quotas.remove_reservation(request)
+            ledger.quotas.add_reservation(request, ledger.get_demand(request).quota)
+
+
+def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
+    for request in list(state.requests.values()):
+        with admission.queue.update_request(request):
+            request.is_decided = bool(request.attempt) and state.may_have_sent_commit(request)
+            request.is_decided |= bool(request.supersedes)  # Sites pass their votes on to it.
+            request.is_spelling_checked = bool(request.sources or request.senders)
+            request.has_margin |= not request.sources  # Versions up to 0.5.0 did not log that.
+            if request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
+                request.source = min(sorted(request.sources), key=len)
+            request.sources, request.senders = {}, {}
+        if request.target_network_id:
+            admission.withdraw_request(request, UNRESOLVED_REFUSAL)
