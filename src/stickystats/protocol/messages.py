@@ -134,6 +134,8 @@ class DatasetView(Message, frozen=True):
     total_signature: bytes = b""
     lost_spending: Amount = "0"
     published_ms: Number = 0
+    change_ids: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)  # By setting.
+    settings_signature: bytes = b""
 
 
 class SchemaRange(Message, frozen=True):
@@ -458,6 +460,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     rollback_id: CallId = b""  # As in `Acknowledgement`.
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
+    notices: tuple[Text, ...] = ()  # What no further repair can recover.
     rollback_attempt: Number = 0  # As in `Acknowledgement`.
 
 

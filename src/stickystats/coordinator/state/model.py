@@ -329,6 +329,9 @@ class CoordinatorState(msgspec.Struct):
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRecovery` since `rollback_id` changed.
+    awaited_sites: list[str] = []  # Absent from the latest repair, which needed their values.
+    first_lost_attempts: dict[str, int] = {}  # By site: where its repair starts. The default is 0.
+    are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
 
     def get_open_check(self) -> ColdStart | None:

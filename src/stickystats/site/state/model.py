@@ -24,7 +24,7 @@ from stickystats.protocol.source_report import SourceReport
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state.transitions import AttemptState
 
-RULES_VERSION = 1  # See `SiteState.rules_version`.
+RULES_VERSION = 2  # See `SiteState.rules_version`.
 
 
 class Snapshot(msgspec.Struct):
@@ -111,6 +111,7 @@ class Dataset(msgspec.Struct):
     published_ms: int = 0  # Of the latest publication. It ascends even if the clock steps back.
     # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
     in_doubt_releases: dict[int, bytes] = {}
+    change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -218,6 +219,7 @@ class Dataset(msgspec.Struct):
             schema_digests=tuple(map(get_schema_digest, self.schemas)),
             unit=self.unit,
             lost_spending=format_amount(self.lost_spending),
+            change_ids=dict(self.change_ids),
         )
 
 
@@ -243,6 +245,7 @@ class SiteState(msgspec.Struct):
     is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
+    indexed_attempt: int = 0  # The highest key of the audit trail's index by attempt.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
 
     def is_fenced(

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES, DatasetView, SnapshotView
+from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES, DatasetView, SnapshotView, encode
 from stickystats.query.identity import hash_fields
 from stickystats.site.state.model import Dataset
 
@@ -19,6 +19,7 @@ class Proofs:
         self._binding_key = derive_key(b"snapshot binding")
         self._fingerprint_key = derive_key(b"fingerprint encryption")
         self._total_key = derive_key(b"budget total")
+        self._settings_key = derive_key(b"steward settings")
         self._vote_key = derive_key(b"yes vote")
 
     def get_binding(self, lineage: bytes, snapshot: str, fingerprint: bytes) -> bytes:
@@ -43,6 +44,7 @@ class Proofs:
             withdrawal_id=dataset.withdrawal_id,
             published_ms=dataset.published_ms,
             total_signature=self._sign_total(view),
+            settings_signature=self._sign_settings(view),
         )
 
     def decrypt_fingerprint(self, lineage: bytes, snapshot: str, view: SnapshotView) -> bytes:
@@ -53,6 +55,14 @@ class Proofs:
 
     def is_total_authentic(self, view: DatasetView) -> bool:
         return hmac.compare_digest(view.total_signature, self._sign_total(view))
+
+    def are_settings_authentic(self, view: DatasetView) -> bool:
+        return hmac.compare_digest(view.settings_signature, self._sign_settings(view))
+
+    def _sign_settings(self, view: DatasetView) -> bytes:
+        change_ids = sorted(view.change_ids.items())
+        message = encode((view.lineage, view.total, view.lost_spending, view.policy, change_ids))
+        return hmac.digest(self._settings_key, message, "sha256")
 
     def _sign_total(self, view: DatasetView) -> bytes:
         message = hash_fields("budget total", view.lineage, view.total.encode())
