@@ -50,7 +50,7 @@ class CallBuilder:
                 requires_charged_draws=request.requires_charged_draws,
                 restrictions=request.restrictions,
                 schema_digest=get_schema_digest(schemas[version - 1])
-                if request.sources or request.senders
+                if request.is_spelling_checked
                 else b"",
             )
             for request in (attempt.request for attempt in batch)
