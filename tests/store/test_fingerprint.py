@@ -80,7 +80,7 @@ def test_runs_with_narrow_and_wide_code_ids_match_the_definition(tmp_path):
     ]
     rows = {key: {"x": codes} for key, codes in (wide | narrow).items()}
     expected = compute_reference_fingerprint(schema.columns, rows)
-    assert validate_sources(schema, paths).fingerprint == expected
+    assert validate_sources(schema, paths, LoadOptions(key_pattern=".+")).fingerprint == expected
 
 
 def test_layout_of_the_sources_is_ignored(tmp_path):

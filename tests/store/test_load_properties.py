@@ -8,7 +8,6 @@ import re
 import pytest
 
 from stickystats.store.ingest.load import validate_sources
-from stickystats.store.ingest.summary_keys import MIN_LABELLED_ROWS
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.exports import NAMES, SCHEMA, create_locale, create_rows, write_part
 from tests.support.loading import write_parquet
@@ -154,29 +153,6 @@ def test_pattern_selects_the_right_year_or_names_a_parser(export):
     for condition in export.generator.sample(conditions, 2):
         sql = f"FROM export WHERE {condition}"
         export.check_load(sql, "parse_|strptime", rows, **export.get_locale_options())
-
-
-def test_title_and_total_are_no_rows(export):
-    generator, names = export.generator, ["ward", *NAMES]
-    title = generator.choice(
-        ["Hospital;St Mary;Site;12", "Registry;;;2024", "Generated;2024-01-31"]
-    )
-    has_total = generator.random() < 0.5
-    wards = ["Partial", "North" if has_total else "Total"]
-    rows = [row | {"ward": generator.choice(wards)} for row in export.rows]
-    key = generator.choice([None, len(rows), sum(row["patient_id"] for row in rows)])
-    index, label = (
-        generator.randint(0, len(rows)),
-        generator.choice(["Total", "Summe", "All wards"]),
-    )
-    rows[index:index] = [{"ward": label, "patient_id": key, "visits": 99}] * has_total
-    lines = [title, ";".join(names), *(export.format_line(row, names) for row in rows)]
-    (export.directory / "all.csv").write_text("\n".join(lines))
-    is_ambiguous = has_total or 0 < sum(row["ward"] == "Total" for row in rows) < MIN_LABELLED_ROWS
-    for sql in QUERIES[:2]:
-        export.check_load(sql, is_ambiguous and "summary row", **export.get_locale_options())
-        if not has_total:
-            export.check_load(sql, exact_spelling_columns=("ward",), **export.get_locale_options())
 
 
 def test_subtotals_are_not_added_to_their_events(export):

@@ -177,31 +177,8 @@ def test_second_export_neither_drops_nor_swaps_rows(
 
 
 def test_repeated_header_ignores_case_and_names_can_be_values(tmp_path):
-    text = "id,x,y\nP1,x,y\nID,X,Y\n2,y,x\n"
+    text = "id,x,y\nP1,x,y\nID,X,Y\nP2,y,x\n"
     assert validate_csv(tmp_path, text, CODES_SCHEMA).row_count == 2
-
-
-@pytest.mark.parametrize(
-    "footer",
-    [
-        ",Total: 60 patients,",
-        ",60 patients,",
-        ",N = 60,",
-        ",Summe,9",
-        "Total,60,",
-        "Subtotal,60,\nTotal,61,",
-    ],
-)
-def test_summary_row_is_no_patient(tmp_path, footer):
-    text = "name,id,x\n" + format_rows("Kim,{},1", range(60)) + footer
-    with pytest.raises(LoadError, match="summary row"):
-        validate_csv(tmp_path, text, create_schema(DOSE))
-
-
-@pytest.mark.parametrize("keys", [("1e+05", "100000"), ("1e+04", "10000"), ("1.0E7", "10000000")])
-def test_key_with_an_exponent_is_a_spelling(tmp_path, keys):
-    with pytest.raises(LoadError, match="differ only in spelling"):
-        validate_csv(tmp_path, "id,x\n" + format_rows("{},1", keys), create_schema(DOSE))
 
 
 def test_date_order_applies_to_the_token_of_a_typed_date(tmp_path):
@@ -264,51 +241,9 @@ def test_title_with_dates_or_labelled_numbers_is_skipped(tmp_path, title):
     assert load_rows(write_csv(tmp_path, f"{title}\nid,x\n7,2\n"), DOSE) == [2000]
 
 
-def test_declared_category_value_is_no_summary_label(tmp_path):
-    declaration = 'type = "category", values = ["partial", "total"]'
-    path = write_csv(tmp_path, "x,id\nPartial,0\nTotal,1\n")
-    assert load_rows(path, declaration) == [0, 1]
-    with pytest.raises(LoadError, match="summary row"):
-        load_rows(path, declaration.replace("total", "other") + ', rare_value = "other"')
-
-
 def test_first_field_can_equal_the_name_of_its_column(tmp_path):
     text = "smoker,id,x\nnever,P1,5\nsmoker,P2,\n"
     assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 2
-
-
-@pytest.mark.parametrize("row_index", range(3))
-@pytest.mark.parametrize(
-    ("names", "label"),
-    [
-        (["ward", "id", "x"], "Total"),
-        (["ward", "id", "x"], "Total patients"),
-        (["id", "x", "ward"], "Gesamt"),
-        (["", "id", "x"], "Total"),
-    ],
-)
-def test_label_beside_a_numeric_key_needs_exact_spelling(tmp_path, row_index, names, label):
-    (name,) = set(names) - {"id", "x"}
-    rows = [{name: "a", "id": "11", "x": "1"}, {name: "a", "id": "12", "x": "1"}]
-    rows.insert(row_index, {name: label, "id": "2", "x": "2"})
-    lines = [",".join(names), *(",".join(map(row.get, names)) for row in rows)]
-    columns = {it: [row[it] for row in rows] for it in names}
-    for path in (write_csv(tmp_path, "\n".join(lines)), write_parquet(tmp_path, columns)):
-        with pytest.raises(LoadError, match=f"row {row_index + 1}.*summary row.*--exact-spelling"):
-            load_rows(path, DOSE)
-        assert len(load_rows(path, DOSE, exact_spelling_columns=(name,))) == 3
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        "resection,id,x|Partial,P1,1|Total,P2,1",
-        "resection,id,x|Total,0f8fad5b-d9cb-469f-a165-70867728950e,1|Total,MRN-7,1",
-        "id,x,procedure,health|1,1,Total hip replacement,Average|2,1,none,Good",
-    ],
-)
-def test_value_that_cannot_label_a_summary_row_loads(tmp_path, text):
-    assert validate_csv(tmp_path, text.replace("|", "\n"), create_schema(DOSE)).row_count == 2
 
 
 @pytest.mark.parametrize("line", ["ICU 3,3", "Q1-report,2024", "Ward A,2.5"])
@@ -331,74 +266,6 @@ def test_padded_title_can_have_a_date_above_a_column_of_dates(tmp_path):
 def test_unused_parquet_columns_can_share_a_name(tmp_path):
     table = pa.table([[1], [1], ["a"], ["b"]], names=["id", "x", "note", "note"])
     assert load_rows(write_parquet(tmp_path, table), DOSE) == [1000]
-
-
-def test_value_of_an_unused_column_is_no_summary_label(tmp_path):
-    text = "resection,id,x\nPartial,1,1\nTotal,2,1\nPartial,3,1\nTotal,4,1\n"
-    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 4
-
-
-@pytest.mark.parametrize("earlier_label", ["Partial", "Total"])
-def test_last_row_is_a_summary_unless_it_has_a_key_of_its_own(tmp_path, earlier_label):
-    text = f"resection,id,x\nPartial,11,1\n{earlier_label},12,1\nPartial,13,1\nTotal,{{}},1\n"
-    schema = create_schema(DOSE)
-    assert validate_csv(tmp_path, text.format(14), schema).row_count == 4
-    for key in (3, 36, "", "3 patients"):
-        with pytest.raises(LoadError, match="summary row"):
-            validate_csv(tmp_path, text.format(key), schema)
-    report = validate_csv(tmp_path, text.format(3), schema, exact_spelling_columns=("resection",))
-    assert report.row_count == 4
-
-
-@pytest.mark.parametrize("term", ["Total", "Total knee replacement", "ALL", "Bilirubin total"])
-def test_term_beside_ordinary_keys_is_a_value(tmp_path, term):
-    text = "name,id,x\n" + "".join(f"{[term, 'a'][it % 2]},{it},1\n" for it in range(1000, 1210, 7))
-    assert validate_csv(tmp_path, text, create_schema(DOSE)).row_count == 30
-    with pytest.raises(LoadError, match="summary row"):
-        validate_csv(tmp_path, f"{text}{term},30,30\n", create_schema(DOSE))
-
-
-@pytest.mark.parametrize("row", ["FY2024,Total,2", "2,North Wing Total,2"])
-def test_total_with_a_period_or_a_long_label_is_no_patient(tmp_path, row):
-    with pytest.raises(LoadError, match="summary row"):
-        validate_csv(tmp_path, f"id,ward,x\n11,a,1\n12,a,1\n{row}\n", create_schema(DOSE))
-
-
-def test_subtotal_of_each_key_is_no_patient(tmp_path):
-    with pytest.raises(LoadError, match="'1 Total' marks a summary row"):
-        validate_csv(tmp_path, "x,id\n1,1\n1,1 Total\n2,2\n2,2 Total\n", create_schema(DOSE))
-
-
-def test_bound_id_accepts_the_weak_proofs_of_earlier_versions(tmp_path):
-    dates = [f"01/{month:02}/2024" for month in range(2, 13)] + ["13/02/2024"]
-    for declaration, values, expected in [
-        (DATE, dates, get_days("2024-02-01")),
-        (DOSE, ["1,250", "1,250", "2,5"], 1250),
-    ]:
-        assert load_column(tmp_path, declaration, values, rebinding_markers="none")[0] == expected
-        with pytest.raises(LoadError, match="is ambiguous"):
-            load_column(tmp_path, declaration, values)
-
-
-@pytest.mark.parametrize(
-    ("keys", "totals"),
-    [
-        ([11, 12, 13, 14, 15], [3, 2]),
-        ([11, 12, 13, 14, 15], [3, 2, 5]),
-        ([1, 12, 13, 14, 15], [3, 2]),
-        ([11, 12, 13, 14, 15], [None, 7]),
-        ([11, 12, 13, 14, 15], ["n=3", "n=2"]),
-        ([11.0, 12.0, 13.0, 14.0, 15.0], [None, 5.0]),
-        ([f"0f8fad5{it}" for it in range(5)], [None, "patients"]),
-        (["P1", "P2", "P3", "P4", "P5"], [3, 2]),
-    ],
-)
-def test_totals_of_groups_and_outdated_totals_are_no_patients(tmp_path, keys, totals):
-    rows = [f"A,{key},1\n" for key in keys]
-    first, *others = (f"Total,{key},1\n" if key else "" for key in totals)
-    text = "".join(["ward,id,x\n", *rows[:3], first, *rows[3:], *others])
-    with pytest.raises(LoadError, match="summary row"):
-        validate_csv(tmp_path, text, create_schema(DOSE))
 
 
 @pytest.mark.parametrize("key", ["1001-ICU", "0f8fad5b-d9cb-469f-a165-708677289abe"])

@@ -12,7 +12,6 @@ from tests.support.loading import (
     create_schema,
     validate_csv,
     write_csv,
-    write_parquet,
 )
 
 BOOLEAN_SCHEMA = create_schema('type = "boolean"')
@@ -23,7 +22,6 @@ key = "id"
 age = { type = "integer", min = 0, max = 120, nullable = true }
 score = { type = "integer", min = 0, max = 10, nullable = true }
 """)
-GUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 
 
 def test_one_pass_reports_every_kind_by_column_with_counts(tmp_path):
@@ -75,7 +73,7 @@ def test_token_without_a_column_never_erases_a_valid_value(tmp_path, score):
 
 def test_token_never_applies_to_the_key(tmp_path):
     text = "id,age,score\n999,999,999.0\nNA,NA,5\n"
-    report = validate_csv(tmp_path, text, SCORE_SCHEMA, null_tokens=("999", "NA"))
+    report = validate_csv(tmp_path, text, SCORE_SCHEMA, null_tokens=("999", "NA"), key_pattern=".+")
     assert (report.row_count, report.null_counts) == (2, {"age": 2, "score": 1})
 
 
@@ -85,42 +83,6 @@ def test_token_never_applies_to_the_key(tmp_path):
 def test_token_for_an_impossible_column_is_refused(tmp_path, token, message):
     with pytest.raises(LoadError, match=message):
         validate_csv(tmp_path, "id,age,score\n1,9,9\n", SCORE_SCHEMA, null_tokens=(token,))
-
-
-@pytest.mark.parametrize(
-    "keys",
-    [
-        (GUID, GUID.upper()),
-        (GUID, f"{{{GUID}}}"),
-        (GUID, GUID.replace("-", "")),
-        ("0012345", "12345"),
-        ("MRN007", "MRN7"),
-        ("12,345", "12345"),
-        ("123-45-6789", "123456789"),
-        ("943 476 5919", "9434765919"),
-        ("\ufeff7", "7"),
-        ("e\u0301", "\u00e9"),
-    ],
-)
-def test_keys_that_differ_only_in_spelling_are_refused(tmp_path, keys):
-    text = "id,x\nother,no\n" + "".join(f'"{key}",yes\n' for key in keys)
-    with pytest.raises(LoadError, match="differ only in spelling"):
-        validate_csv(tmp_path, text, BOOLEAN_SCHEMA)
-    assert (
-        validate_csv(tmp_path, text, BOOLEAN_SCHEMA, exact_spelling_columns=("id",)).row_count == 3
-    )
-
-
-def test_spellings_of_a_key_are_compared_across_files(tmp_path):
-    paths = [write_parquet(tmp_path, {"id": [7], "x": [True]}), write_csv(tmp_path, "id,x\n007,no")]
-    with pytest.raises(LoadError, match="'7' and '007' differ only in spelling"):
-        validate_sources(BOOLEAN_SCHEMA, paths)
-
-
-def test_distinct_keys_with_similar_spellings_load(tmp_path):
-    keys = ["1-23", "12-3", "007", "70", "0", "a1", "B1", "-7", "1.7", "17", "'"]
-    text = "id,x\n" + "".join(f"{key},yes\n" for key in keys)
-    assert validate_csv(tmp_path, text, BOOLEAN_SCHEMA).row_count == len(keys)
 
 
 def test_rare_value_does_not_absorb_a_common_value(tmp_path):

@@ -50,6 +50,14 @@ def _create_load_options(
             "Repeatable.",
         ),
     ] = None,
+    key_pattern: Annotated[
+        str | None,
+        _create_option(
+            "--key-pattern",
+            "REGEX",
+            "What every key matches, if they lack one format. (?P<key>...) extracts a part.",
+        ),
+    ] = None,
     invalid: Annotated[
         InvalidAction,
         _create_option("--invalid", None, "What a value outside its declared domain becomes."),
@@ -89,6 +97,7 @@ def _create_load_options(
     return LoadOptions(
         null_tokens=tuple(null_tokens or ()),
         exact_spelling_columns=tuple(exact_spelling_columns or ()),
+        key_pattern=key_pattern,
         sql_file=sql_file,
         delimiter="\t" if delimiter in ("tab", "\\t") else delimiter,
         encoding=encoding,

@@ -22,6 +22,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
 
     null_tokens: tuple[str, ...] = ()  # --null, each TOKEN or COLUMN=TOKEN
     exact_spelling_columns: tuple[str, ...] = ()  # --exact-spelling
+    key_pattern: str | None = None  # --key-pattern
     invalid: Literal["error", "null"] = "error"  # --invalid
     sql_file: Path | None = None  # --sql
     delimiter: str | None = None  # --delimiter

@@ -11,17 +11,32 @@ from typing import Generic, TypeVar
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import Column
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
-from stickystats.store.ingest.arrays import encode_dictionary, format_decimals, is_numeric_type
-from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_token, quote_value
+from stickystats.store.ingest.arrays import (
+    convert_to_text,
+    encode_dictionary,
+    format_decimals,
+    is_numeric_type,
+    is_text_type,
+)
+from stickystats.store.ingest.problems import (
+    MAX_COUNTED_VALUES,
+    MAX_QUOTED_LENGTH,
+    Problem,
+    quote_token,
+    quote_value,
+)
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, ParseError
+from stickystats.store.ingest.times import format_dates, split_times
 from stickystats.store.ingest.values import UNDECLARED_VALUE, Conventions, ValueParser
 
 MAX_CACHED_VALUES = 200_000
 BYTES_PER_CACHED_VALUE = 150
+_DECLARATION_FIX = "correct the value or the declaration"
 
 # Results of parsing that are not an ordinal or a code id.
 ABSENT, INVALID, AMBIGUOUS = -1, -2, -3
@@ -74,7 +89,7 @@ def collect_problems(
     distinct, positions, counts = np.unique(text_indexes, return_index=True, return_counts=True)
     for index in np.argsort(positions).tolist():
         text, count = texts[distinct[index]].strip(), int(counts[index])
-        error = ParseError("is null, and the column is not nullable")
+        error = ParseError("is null, and the column is not nullable", f"; {_DECLARATION_FIX}")
         try:
             parse_text(text)
         except ParseError as parse_error:
@@ -98,10 +113,14 @@ def describe_value_error(text: str, error: ParseError, column: Column | None = N
         nearest = difflib.get_close_matches(text[:100], column.values, n=8, cutoff=0)
         description += f" (nearest: {', '.join(map(repr, nearest))})"
     if column and not column.nullable and column.type != "codes":
-        return f"{description}, and the column is not nullable"
+        return f"{description}, and the column is not nullable; {_DECLARATION_FIX}"
     if text.lower() in COMMON_NULL_TOKENS:
         return f"{description}; if it marks a missing value, pass --null {quote_token(text)}"
-    return f"{description}; pass --invalid null to load invalid values as null"
+    description += "; pass --invalid null to load invalid values as null"
+    if column and len(text) <= MAX_QUOTED_LENGTH:
+        token = quote_token(f"{column.name}={text}")
+        description += f", or if it marks a missing value, --null {token}"
+    return description
 
 
 class ScalarNormalizer:
@@ -117,14 +136,28 @@ class ScalarNormalizer:
         self._column = column
         self._parser = ValueParser(column, conventions)
         self._null_numbers = conventions.null_tokens.get_numbers()
+        self._null_texts = conventions.null_tokens.get_texts()
         self._lowest_result = (INVALID if remove_invalid else ABSENT) if column.nullable else 0
         self._cache = ParseCache(self._parse_ordinal, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
+        is_date = self._column.type == "date"
+        return self._normalize_values(self._split_times(array)[0] if is_date else array)
+
+    def _split_times(self, array: pa.Array) -> tuple[pa.Array, Int64Array]:
+        """Return each row's date, and its time of day in microseconds."""
+        if pa.types.is_timestamp(array.type):
+            times = array.cast(pa.time64("us"), safe=False).cast(pa.int64())
+            return format_dates(array.cast(pa.date32())), times.fill_null(0).to_numpy()
+        if not is_text_type(array.type):
+            return format_dates(array), np.zeros(len(array), np.int64)
+        encoded = pc.dictionary_encode(convert_to_text(array), null_encoding="encode")
+        dates, times_us = split_times(encoded.dictionary, self._null_texts)
+        return pc.dictionary_encode(dates).take(encoded.indices), times_us.take(encoded.indices)
+
+    def _normalize_values(self, array: pa.Array) -> NormalizedColumn:
         column = self._column
-        if column.type == "date" and pa.types.is_timestamp(array.type):
-            array = array.cast(pa.date32())
-        elif column.type == "boolean":
+        if column.type == "boolean":
             array = format_decimals(array)
         if column.type in ("integer", "decimal") and is_numeric_type(array.type):
             ordinals = self._convert_numbers(array)

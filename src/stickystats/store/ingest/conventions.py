@@ -17,6 +17,7 @@ from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, convert_to_text, is_text_type
 from stickystats.store.ingest.nulls import get_null_tokens
 from stickystats.store.ingest.source import Source
+from stickystats.store.ingest.times import split_times
 from stickystats.store.ingest.values import Conventions, ValueParser
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
@@ -30,13 +31,12 @@ class Evidence:
     """What the values of one column of one file prove."""
 
     def __init__(self, column: Column, conventions: Conventions, options: LoadOptions) -> None:
-        # An earlier version took one value as proof, and the fingerprint confirms its reading.
-        self._is_rebinding = options.rebinding_markers is not None
         self.separators: Counter[DecimalSeparator] = Counter()  # Of the rows that require each.
         self._ambiguous_count = 0
         self.has_ambiguous_value = False
         self._column = column
         self._parser = ValueParser(column, conventions)
+        self._null_texts = conventions.null_tokens.get_texts()
         self._proof_count = 0
         self._has_comma = False
         self._orders_by_date: dict[str, set[DateOrder]] = {}
@@ -45,14 +45,17 @@ class Evidence:
         """`counts` has the number of rows with each text."""
         texts = pc.utf8_trim_whitespace(convert_to_text(array))
         mask = pc.match_substring_regex(texts, get_evidence_pattern(self._column))
+        if self._column.type == "date":
+            dates, _ = split_times(texts.filter(mask), self._null_texts)
+            for text in pc.unique(dates).to_pylist():
+                with contextlib.suppress(spelling.ParseError):
+                    self._add_date(text)
+            return
         for text, count in zip(
             *(it.filter(mask).to_pylist() for it in (texts, counts)), strict=True
         ):
             with contextlib.suppress(spelling.ParseError):
-                if self._column.type == "date":
-                    self._add_date(text)
-                else:
-                    self._add_number(text, count)
+                self._add_number(text, count)
 
     def get_separator(
         self, file_evidence: Iterable["Evidence"], is_comma_separated: bool
@@ -63,7 +66,7 @@ class Evidence:
         if separators := list(self.separators or counts):
             # A stray 2,5 must not multiply every 1.250 by 1,000.
             required = max(min(2, self._ambiguous_count), MIN_PROOF_SHARE * self._ambiguous_count)
-            is_proven = counts[separators[0]] >= required or self._is_rebinding
+            is_proven = counts[separators[0]] >= required
             if is_proven or separators != ["."]:
                 return separators[0] if len(separators) == 1 and is_proven else None
         # Without evidence, 1.000 in an integer column may be a thousand, and so may 1,000.
@@ -71,11 +74,6 @@ class Evidence:
         return "." if is_plain else None
 
     def get_date_order(self) -> DateOrder | None:
-        orders = set(spelling.DATE_ORDERS).intersection(
-            *filter(None, self._orders_by_date.values())
-        )
-        if self._is_rebinding and orders in ({"dmy"}, {"mdy"}):
-            return orders.pop()
         return spelling.select_date_order(self._orders_by_date.values())
 
     def _add_number(self, text: str, count: int) -> None:

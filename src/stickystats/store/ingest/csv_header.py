@@ -82,8 +82,7 @@ def find_header(
             "below it, so it looks like a row; add a header line, or rename that column"
         )
     key_index = hints.find_key_index(header) or 0
-    if options.rebinding_markers is None:
-        _check_titles(source_name, records[:index], line, header, rows[1:], key_index)
+    _check_titles(source_name, records[:index], line, header, rows[1:], key_index)
     return delimiter, line, header
 
 

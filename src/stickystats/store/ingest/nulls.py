@@ -19,8 +19,11 @@ class NullTokens:
     qualified: frozenset[str] = frozenset()  # From `--null COLUMN=TOKEN`.
     unqualified: frozenset[str] = frozenset()  # From `--null TOKEN`.
 
+    def get_texts(self) -> frozenset[str]:
+        return self.qualified | self.unqualified
+
     def get_numbers(self) -> set[Decimal]:
-        return _parse_token_numbers(self.qualified | self.unqualified, ".")
+        return _parse_token_numbers(self.get_texts(), ".")
 
     def is_null(
         self,

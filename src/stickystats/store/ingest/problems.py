@@ -10,6 +10,7 @@ from stickystats.store.options import LoadError
 
 MAX_COUNTED_VALUES = 2_000
 MAX_EXAMPLES = 5
+MAX_QUOTED_LENGTH = 80
 
 
 @dataclass
@@ -49,7 +50,7 @@ class InvalidSource(LoadError):
 
 
 def quote_value(text: str) -> str:
-    return repr(text if len(text) <= 80 else text[:80] + "...")
+    return repr(text if len(text) <= MAX_QUOTED_LENGTH else text[:MAX_QUOTED_LENGTH] + "...")
 
 
 def quote_token(token: str) -> str:

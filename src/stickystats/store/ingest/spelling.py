@@ -36,11 +36,21 @@ _MONTHS = {
     for number, name in enumerate(_MONTH_NAMES.split(), 1)
     for length in (3, 4, len(name))
 }
-_TIME_PATTERN = re.compile(
-    r"(?<=\d)(\.?(t|:|,? +)\d\d?:\d\d(:\d\d([.,:]\d+)?)?"  # ISO 8601, SAS and SQL Server.
-    r"|(?<=\d\d)(-| +)\d\d?\.\d\d\.\d\d([.,]\d+)?"  # Oracle and Db2.
-    r"|(?<=^\d{8})t?([01]\d|2[0-3])[0-5]\d[0-5]\d(\.\d+)?)"  # HL7.
-    r" ?([ap]m)? ?(z|utc|[a-z]{2,3}t|[a-z]+/[a-z_/]+)? ?([+-]\d\d(:?\d\d)?)?$"
+# The last word of a group's name is the field that it holds.
+TIME_PATTERN = re.compile(
+    r"(?<=\d)(?P<time>(?:"
+    # ISO 8601, SAS and SQL Server.
+    r"\.?(?:t|:|,? +)(?P<hour>\d\d?):(?P<minute>\d\d)"
+    r"(?::(?P<second>\d\d)(?:[.,:](?P<fraction>\d+))?)?"
+    # Oracle and Db2.
+    r"|(?<=\d\d)(?:-| +)(?P<dotted_hour>\d\d?)\.(?P<dotted_minute>\d\d)\.(?P<dotted_second>\d\d)"
+    r"(?:[.,](?P<dotted_fraction>\d+))?"
+    # HL7.
+    r"|(?<=^\d{8})t?(?P<compact_hour>[01]\d|2[0-3])(?P<compact_minute>[0-5]\d)"
+    r"(?P<compact_second>[0-5]\d)(?:\.(?P<compact_fraction>\d+))?"
+    r")[ \u202f]?(?:(?P<am>am)|(?P<pm>pm))?"
+    r" ?(?:z|utc|[a-z]{2,3}t|[a-z]+/[a-z_/]+)? ?(?:[+-]\d\d(?::?\d\d)?)?)$",
+    re.ASCII | re.IGNORECASE,
 )
 _DATE_PATTERN = re.compile(
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +)?"
@@ -135,7 +145,7 @@ def find_decimal_separators(texts: Iterable[str]) -> set[DecimalSeparator]:
 
 def remove_time(text: str) -> str:
     """Return the date of `text` in lower case, without a time of day."""
-    return _TIME_PATTERN.sub("", text.lower())
+    return TIME_PATTERN.sub("", text.lower())
 
 
 def parse_date(

@@ -26,13 +26,10 @@ from stickystats.store.ingest.columns import (
     ScalarNormalizer,
 )
 from stickystats.store.ingest.conventions import infer_conventions
+from stickystats.store.ingest.key_formats import KeyChunk, find_format_problems
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
 from stickystats.store.ingest.source import Source, SourceBatch, match_columns
-from stickystats.store.ingest.summary_rows import (
-    accept_record_labels,
-    find_summary_problems,
-    list_label_columns,
-)
+from stickystats.store.ingest.summary_labels import find_summary_problems, list_label_columns
 from stickystats.store.ingest.values import OUT_OF_RANGE, UNDECLARED_VALUE
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
@@ -116,6 +113,7 @@ def build_table(
     on_progress: ProgressCallback,
 ) -> NormalizedTable:
     """Validate and normalise every row. Key uniqueness is checked with the fingerprint."""
+    key = keys.KeyDeclaration(schema.key, options.key_pattern)
     row_counts = [source.row_count for source in sources]
     total = None if None in row_counts else sum(filter(None, row_counts))
     null_counts = Counter({column.name: 0 for column in schema.columns})
@@ -130,7 +128,7 @@ def build_table(
     row_count = 0
     on_progress(Progress("read", 0, total))
     for result in map_in_order(
-        lambda item: _normalize_batch(item[1], schema, work_directory / f"{item[0]}.arrow"),
+        lambda item: _normalize_batch(item[1], schema, key, work_directory / f"{item[0]}.arrow"),
         enumerate(_iterate_tasks(schema, sources, options, problems, dotted_texts)),
         options.threads,
     ):
@@ -152,9 +150,12 @@ def build_table(
     if total is None:
         on_progress(Progress("read", row_count, row_count))
     vocabularies = {name: _sort_codes(name, ids, runs) for name, ids in provisional_ids.items()}
-    accept_record_labels(schema, sources, problems)
-    _accept_rare_outliers(schema, problems)
-    rare_counts = _accept_rare_values(schema, problems)
+    key_chunks = [
+        KeyChunk(run.batch[KEY_COLUMN], run.batch[RECORD_COLUMN].to_numpy(), run.source)
+        for run in runs
+    ]
+    problems.add_problems(find_format_problems(key_chunks, key, options.threads))
+    rare_counts = accept_rare_values(schema, problems)
     table = NormalizedTable(
         schema,
         runs,
@@ -182,6 +183,12 @@ def _sort_codes(column_name: str, provisional_ids: dict[str, int], runs: list[Ru
     return vocabulary
 
 
+def accept_rare_values(schema: Schema, problems: ProblemLog) -> dict[str, int]:
+    """Apply `rare_outliers` and `rare_value`. Return the count of rare values per category."""
+    _accept_rare_outliers(schema, problems)
+    return _accept_rare_categories(schema, problems)
+
+
 def _accept_rare_outliers(schema: Schema, problems: ProblemLog) -> None:
     """Remove the values that `rare_outliers` covers from `problems`. They are already null."""
     limit = 2 * MIN_PUBLIC_COUNT  # A drafted range leaves out fewer than half of this at each end.
@@ -193,7 +200,7 @@ def _accept_rare_outliers(schema: Schema, problems: ProblemLog) -> None:
                 problem.description += f" (rare_outliers applies only to fewer than {limit} rows)"
 
 
-def _accept_rare_values(schema: Schema, problems: ProblemLog) -> dict[str, int]:
+def _accept_rare_categories(schema: Schema, problems: ProblemLog) -> dict[str, int]:
     """Remove the undeclared values that a `rare_value` covers from `problems`, and count them."""
     rare_counts = {}
     for column in schema.columns:
@@ -216,10 +223,6 @@ def _find_spelling_problems(
     table: NormalizedTable, options: LoadOptions, dotted_texts: dict[str, set[str]]
 ) -> Iterator[Problem]:
     exact_names = set(map(str.lower, options.exact_spelling_columns))
-    if table.schema.key.lower() not in exact_names:
-        key_arrays = [run.batch[KEY_COLUMN] for run in table.runs]
-        yield from keys.find_spelling_problems(key_arrays, table.schema.key, options.threads)
-        yield from keys.find_label_problems(key_arrays, table.schema.key)
     for name, vocabulary in table.vocabularies.items():
         if name.lower() not in exact_names:
             column = table.schema.get_column(name)
@@ -313,24 +316,25 @@ def _iterate_tasks(
         problems.add_problems(Problem(None, error, error) for error in errors)
 
 
-def _normalize_batch(task: _Task, schema: Schema, path: Path) -> _Result:
+def _normalize_batch(task: _Task, schema: Schema, key: keys.KeyDeclaration, path: Path) -> _Result:
     columns = {}
-    key_name = task.source_names.get(schema.key)
-    problems = list(
-        find_summary_problems(task.source, task.batch.table, task.label_names, key_name, schema)
-    )
-    key_array = pa.nulls(0)
+    problems: list[Problem] = []
+    key_array = pa.nulls(task.batch.table.num_rows, pa.string())
     for name, source_name in task.source_names.items():
         array = task.batch.table[source_name].combine_chunks()
         try:
             if name == schema.key:
-                key_array, key_problems = keys.normalize_keys(array, name)
+                key_array, key_problems = keys.normalize_keys(array, key)
                 problems += key_problems
             if name in task.normalizers:
                 columns[name] = task.normalizers[name].normalize_array(array)
                 problems += columns[name].problems
         except ColumnTypeError as error:
             problems.append(Problem(name, "has an unsupported type", str(error)))
+    declared_values = {task.source_names.get(it.name): it.values for it in schema.columns}
+    for name in task.label_names:
+        array = task.batch.table[name].combine_chunks()
+        problems += find_summary_problems(array, name, declared_values.get(name, ()), key_array)
     if task.limits_row_codes:
         problems += codes.find_oversized_rows(columns, schema.max_row_codes)
     for problem in problems:

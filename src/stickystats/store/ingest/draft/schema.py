@@ -29,7 +29,7 @@ from stickystats.store.ingest.problems import InvalidSource, Problem, quote_toke
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_name
-from stickystats.store.ingest.summary_rows import SUMMARY_LABEL
+from stickystats.store.ingest.summary_labels import SUMMARY_LABEL
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
 from stickystats.store.ingest.values import OUT_OF_RANGE
 from stickystats.store.options import LoadError, LoadOptions
