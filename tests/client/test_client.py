@@ -264,13 +264,6 @@ def test_progress_names_missing_sites_and_follows_redirects(start_server):
     assert server.requests[-1][0].startswith("/v1/releases/dd?")
 
 
-@pytest.mark.parametrize("responses", [[], [build_pending("site-02")]])
-def test_request_is_sent_again_if_its_release_was_split(start_server, responses):
-    server = start_server(*responses, build_problem(409, "release_split"), SAVED)
-    Client([server.url], "secret").count("patients", rho=1)
-    assert server.requests[-1][0].startswith("/v1/releases?")
-
-
 def test_timeout_raises_release_pending(start_server):
     server = start_server(build_pending("site-02"))
     with pytest.raises(errors.ReleasePending, match="site-02") as caught:
@@ -284,6 +277,7 @@ def test_timeout_raises_release_pending(start_server):
         ("budget_exceeded", errors.BudgetExceeded),
         ("quota_exceeded", errors.QuotaExceeded),
         ("data_drift", errors.DataDrift),
+        ("roster_changed", errors.RosterChanged),
         ("snapshot_retired", errors.SnapshotRetired),
         ("site_policy", errors.SitePolicy),
         ("idempotency_conflict", errors.IdempotencyConflict),

@@ -4,6 +4,7 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from functools import partial
 
 import msgspec
 import pytest
@@ -26,6 +27,7 @@ from tests.support.api import (
     map_concurrently,
     wait_until_ready,
 )
+from tests.support.drops import stall_decided_release
 from tests.support.network import wait_until
 
 
@@ -117,8 +119,9 @@ def test_long_poll_returns_a_later_refusal(network):
 
 def test_superseded_release_redirects(network):
     statistics, client = [build_count(7)], network.create_client()
+    send_request = partial(network.request_release, statistics, wait_s=0)
+    old_id = stall_decided_release(network, "site-02", send_request).json()["id"]
     network.kill_node(*network.get_names("site-02"))
-    old_id = check_pending(network.request_release(statistics, wait_s=0))["id"]
     roster = fetch_roster(network)
 
     async def propose_roster():

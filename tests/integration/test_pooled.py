@@ -1,9 +1,9 @@
 """Pooled output on a cluster of real processes, through HTTP, the client and the commands."""
 
 import json
-import threading
-from contextlib import ExitStack, closing
+from contextlib import closing
 from decimal import Decimal
+from functools import partial
 
 import numpy as np
 import pytest
@@ -16,7 +16,6 @@ from stickystats.protocol.keys import generate_site_keys, get_member
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
-from tests.faults.relay import route_through_relays
 from tests.support.api import (
     build_count,
     check_charged,
@@ -24,6 +23,7 @@ from tests.support.api import (
     check_problem,
     create_analyst,
 )
+from tests.support.drops import stall_decided_release
 from tests.support.network import run_command, start_network, wait_until
 from tests.support.oracle import Oracle
 from tests.support.organisations import add_site, approve_all, get_operator, list_approvals
@@ -249,49 +249,42 @@ def test_added_site_counts_as_colluding_until_every_steward_sets_the_number_agai
         assert result["definition"]["pooled"]["max_colluding"] == expected
 
 
-@pytest.mark.parametrize("phase", ["prepared", "committed"])
-def test_superseded_attempt_inherits_no_draw_and_no_charge(create_network, phase):
+@pytest.mark.parametrize("phase", ["undecided", "abandoned", "finished"])
+def test_drop_never_draws_a_pooled_release_again(create_network, phase):
     network, statistics = create_network(**OPTIONS), [build_count(44)]
     remaining, key = network.sites[:3], {"Idempotency-Key": "k"}
-
-    def wait_for_amount(name, sites):
-        wait_until(lambda: all(network.get_budget(site)[name] == "0.01" for site in sites))
-
-    with ExitStack() as cleanup:
-        gates = {site: threading.Event() for site in ("site-03", "site-04")}
-        for site, is_open in gates.items():
-            is_open.set()
-            route_through_relays(network, network.get_names(site)[0], is_open, cleanup)
-        network.start_all()
-        network.publish_all()
-        allow_pooled_output(network, 1)
-        gates["site-03" if phase == "committed" else "site-04"].clear()
-        old_id = check_pending(post_request(network, statistics, "/v1/releases?wait=0", key))["id"]
-        if phase == "committed":
-            wait_for_amount("reserved", ["site-01", "site-02", "site-04"])
-            gates["site-04"].clear()
-            gates["site-03"].set()
-        wait_for_amount("charged" if phase == "committed" else "reserved", remaining)
-        network.kill_node(*network.get_names("site-04"))
-        gates["site-04"].set()
-        change_roster(network, remaining, dropped=["site-04"])
-
-        response = post_request(network, statistics, headers=key)
-        check_totals(network, statistics, response)
-        assert network.get_release(old_id).json()["id"] == response.json()["id"] != old_id
-        mechanism = response.json()["statistics"][0]["definition"]["pooled"]
-        assert mechanism == {
-            "snapshot": response.json()["snapshot"],
-            "sites": 3,
-            "max_colluding": 1,
-        }
-        network.sites = remaining
-        wait_until(
-            lambda: (
-                network.get_coordinator_budgets() == {x: network.get_budget(x) for x in remaining}
-            )
-        )
-        check_charged(network, "0.02" if phase == "committed" else "0.01")
+    network.publish_all()
+    allow_pooled_output(network, 1)
+    send_request = partial(post_request, network, statistics, "/v1/releases?wait=0", key)
+    if phase == "undecided":
+        network.pause_node("site-04-r1")
+        old_id = check_pending(send_request())["id"]
+        wait_until(lambda: network.get_budget("site-01")["reserved"] == "0.01")
+    else:
+        old_id = stall_decided_release(network, "site-04", send_request).json()["id"]
+    network.kill_node("site-04-r1")
+    change_roster(network, remaining, dropped=["site-04"])
+    command = ("network", "roster", network.directory / "coordinator", "--dataset", "patients")
+    assert (old_id in run_command(*command).stdout) == (phase != "undecided")
+    if phase == "finished":
+        network.start_node("site-04-r1")
+        check_totals(network, statistics, network.get_release(old_id))
+    else:
+        result = run_command(*command, "--abandon", "--yes", "--json", check=False)
+        if phase == "abandoned":
+            assert "loses up to rho 0.01" in result.stderr
+            assert json.loads(result.stdout)["proposed_roster"] is None
+        else:
+            assert result.returncode and "no release holds" in result.stderr
+        check_problem(network.get_release(old_id), 409, "roster_changed")
+    wait_until(lambda: len(fetch_dataset(network)["sites"]) == 3)
+    network.sites = remaining
+    charged = Decimal("0" if phase == "undecided" else "0.01")
+    check_charged(network, charged)
+    response = post_request(network, statistics, headers=key)
+    check_totals(network, statistics, response)
+    assert (response.json()["id"] == old_id) == (phase == "finished")
+    check_charged(network, charged + Decimal("0" if phase == "finished" else "0.01"))
 
 
 def run_policy_command(network, *options):

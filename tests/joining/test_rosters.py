@@ -4,15 +4,18 @@ import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from itertools import count
 
 import pytest
 
+from stickystats.client.errors import RosterChanged
 from stickystats.privacy.amounts import parse_amount, parse_cost
 from stickystats.query.schema import parse_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward import operations as steward
 from tests.support import ages
+from tests.support.drops import stall_decided_release
 from tests.support.network import wait_until
 from tests.support.organisations import add_site, approve_all, get_operator, list_approvals
 
@@ -40,12 +43,16 @@ def generate_load(network):
     results, is_stopped, indexes = [], threading.Event(), count(1)
 
     def run_client(node):
+        was_refused = False  # The drop can refuse the one request that is pending then.
         while not is_stopped.is_set():
             new_index = next(indexes)
             for index in (new_index, 1 + new_index // 7):
-                results.append(
-                    (index, network.request_release([create_noisy_count(index)], node=node))
-                )
+                response = network.request_release([create_noisy_count(index)], node=node)
+                if response.status == 409 and not was_refused:
+                    ages.assert_refused(response, "roster_changed", ["site-02"])
+                    was_refused = True
+                else:
+                    results.append((index, response))
 
     with ThreadPoolExecutor(6) as executor:
         clients = [executor.submit(run_client, node) for node in 2 * list(network.urls)]
@@ -69,7 +76,7 @@ def get_pending_steps(network):
     return {site.name: site.pending_steps for site in sites if site.pending_steps}
 
 
-def test_add_and_drop_under_load_fail_nothing_and_never_redraw_or_charge_twice(network):
+def test_add_and_drop_under_load_never_redraw_or_charge_twice(network):
     operator = get_operator(network)
     with generate_load(network) as results:
         wait_for_releases(results, ["site-01", "site-02", "site-03"])
@@ -105,7 +112,7 @@ def test_add_and_drop_under_load_fail_nothing_and_never_redraw_or_charge_twice(n
     wait_until(lambda: network.get_budget("site-02")["reserved"] == "0")
 
 
-def test_drop_of_a_dead_site_finishes_pending_releases_and_redirects_their_ids(network):
+def test_drop_of_a_dead_site_refuses_undecided_releases_at_no_cost(network):
     saved = network.request_release([ages.create_new_count()])
     statistics = [ages.create_new_count() for _ in range(2)]
     network.pause_node("site-03-r1")
@@ -125,11 +132,14 @@ def test_drop_of_a_dead_site_finishes_pending_releases_and_redirects_their_ids(n
     operator.remove_site("site-03")
 
     with network.create_client() as client:
-        for statistic, pending in zip(statistics, (prepared, queued), strict=True):
-            release = client.get_release(pending.json()["id"])
-            response = network.request_release([statistic])
-            assert release.id != pending.json()["id"] and release.document == response.body
-            assert ages.get_counts(response) == {"site-01": ("s1", 10), "site-02": ("s1", 20)}
+        for pending in (prepared, queued):
+            with pytest.raises(RosterChanged, match="drops site-03; nothing was charged"):
+                client.get_release(pending.json()["id"])
+    assert [entry.state for entry in network.get_ledger("site-01")].count("charged") == 1
+    assert network.get_budget("site-01")["reserved"] == "0"
+    for statistic in statistics:
+        response = network.request_release([statistic])
+        assert ages.get_counts(response) == {"site-01": ("s1", 10), "site-02": ("s1", 20)}
     assert network.get_release(saved.json()["id"]).body == saved.body
     ages.get_settled_budgets(network)
     assert [entry.state for entry in network.get_ledger("site-01")] == 3 * ["charged"]
@@ -137,10 +147,9 @@ def test_drop_of_a_dead_site_finishes_pending_releases_and_redirects_their_ids(n
         operator.change_roster("people", added_sites=["site-03"])
 
 
-def test_replacing_a_site_finishes_pending_releases_without_the_added_one(network):
-    network.pause_node("site-03-r1")
-    pending = network.request_release([ages.create_new_count()], wait_s=0)
-    wait_until(lambda: network.get_budget("site-01")["reserved"] != "0")
+def test_replacing_a_site_finishes_decided_releases_without_the_added_one(network):
+    send_request = partial(network.request_release, [ages.create_new_count()], wait_s=0)
+    pending = stall_decided_release(network, "site-03", send_request)
     add_site(network, "site-04")
     get_operator(network).change_roster("people", ["site-04"], ["site-03"])
     approve_all(network.directory / "site-04", ages.BUDGET)
