@@ -39,7 +39,7 @@ from tests.faults.run import CALL_FAULT_RATE, RECORD_NAME, join_sites, record_di
 from tests.support.network import start_network, wait_until
 
 HEAVY_REQUEST_WEIGHT = 20
-WIRE_VERSIONS = {"0.3.0": 1, "0.4.0": 2, "0.5.0": 3}
+WIRE_VERSIONS = {"0.3.0": 1, "0.4.0": 2, "0.5.0": 3, "0.6.0": 4}
 OLD_VERSION_DURATION_S = 15.0
 OLD_POLICY_NAMES = ("pause", "forbid=sex", "cap=0.1", "none")
 

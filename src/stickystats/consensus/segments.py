@@ -11,7 +11,7 @@ from stickystats.consensus.disk import SegmentWrite
 from stickystats.consensus.errors import check_format_version
 from stickystats.consensus.messages import Boot, Compact, Entry
 
-LOG_VERSION = 5  # Earlier versions lack some commands, and are read as they are.
+LOG_VERSION = 6  # Earlier versions lack some commands, and are read as they are.
 _MAGIC = b"\xffSL\xfe"
 _HEADER = struct.Struct("<4sII")  # magic, body size, checksum; the body starts with the version
 

@@ -9,7 +9,7 @@ import msgspec
 
 State = TypeVar("State")
 
-STATE_FORMAT = 2  # Also versions the records that are stored with the state.
+STATE_FORMAT = 3  # Also versions the records that are stored with the state.
 
 
 def encode_state(state: msgspec.Struct) -> bytes:

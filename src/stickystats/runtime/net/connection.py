@@ -22,7 +22,7 @@ from stickystats.runtime.net.congestion import select_bbr
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
 from stickystats.runtime.net.tls import HANDSHAKE_TIMEOUT_S, start_tls_client
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 ADMIN_NAME = "admin"
 # A log entry is one frame, and one that cannot be sent halts its group. The largest is a document:
 # 13 MB at 40 sites, and linear in the site count.
