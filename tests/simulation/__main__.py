@@ -10,7 +10,7 @@ import gc
 import os
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -61,18 +61,21 @@ def search_planted_bug(executor, arguments, bug_name):
 def run_simulations(executor, arguments):
     """Print each failure and the coverage, and return whether every seed passed."""
     preset, start_s = arguments.preset or "swarm", time.monotonic()
-    coverage, failure_count = Counter(), 0
+    coverage, failure_count, seeds_by_kind = Counter(), 0, defaultdict(list)
     if arguments.count == 1:
         print(Simulation(arguments.first, preset).profile)
     for chunk, (counters, failures) in run_chunks(executor, arguments, preset):
         coverage += counters
         failure_count += len(failures)
         for failure in failures:
+            seeds_by_kind[failure.kind].append(failure.seed)
             print(failure.traceback if arguments.count == 1 else failure, flush=True)
         if (seed_count := chunk.stop - arguments.first) % PROGRESS_INTERVAL == 0:
             print(f"{seed_count} seeds, {failure_count} failed", flush=True)
     for name, count in sorted(coverage.items()):
         print(f"{count:>12,}  {name}")
+    for kind, seeds in sorted(seeds_by_kind.items(), key=lambda item: -len(item[1])):
+        print(f"failed {len(seeds):>5}  {kind}  {seeds[:4]}")
     elapsed_s = time.monotonic() - start_s
     print(f"{arguments.count} seeds, {failure_count} failed, in {elapsed_s:.1f} s")
     return not failure_count

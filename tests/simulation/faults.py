@@ -1,6 +1,7 @@
 """The faults. Each public method of `Faults` is named in `profile.FAULT_NAMES`."""
 
 from math import inf
+from typing import NamedTuple
 
 from tests.simulation.hosts import SYNC_MS
 from tests.simulation.scheduler import wait_until
@@ -8,6 +9,13 @@ from tests.support.memory_disk import Files, SimulatedCrash
 
 MILLISECONDS_PER_DAY = 86_400_000
 SLOW_RESOURCES = [("send_delay_ms", 100), ("batch_delay_ms", 140), ("cpu_load", 8)]
+
+
+class GroupBackup(NamedTuple):
+    files: list  # By replica index.
+    applied_index: int
+    unapplied_commits: set
+    saved_models: object
 
 
 class Faults:
@@ -207,28 +215,44 @@ class Faults:
             group.on_election = roll_back
             leader.crash(0)
 
-    def roll_back_group(self, group):
-        """Back up every disk of a group at one instant, and later restore them."""
+    def roll_back_group(self, group, rollback_count):
+        """Back up every disk of a group at one instant, and later restore them.
+
+        Each further rollback restores the same backup, or one from after the previous rollback.
+        """
+        world, random, backup = self._world, self._random, None
+        max_delay_ms = world.profile.duration_ms / 2 / rollback_count
+        for _ in range(rollback_count):
+            if backup is None or random.random() < 0.5:
+                yield random.uniform(0, max_delay_ms)
+                yield from wait_until(
+                    lambda: not self._get_damaged_nodes(group) or not world.is_faulty
+                )
+                backup = GroupBackup(
+                    [node.disk.copy_files() for node in group.nodes],
+                    len(group.history.entries),
+                    group.history.list_unapplied_commits(),
+                    group.save_models(),
+                )
+            yield random.uniform(0, max_delay_ms)
+            if not world.is_faulty or group.is_shut_down:
+                return
+            yield from self._restore_group(group, backup)
+
+    def _restore_group(self, group, backup):
         world, random = self._world, self._random
-        yield random.uniform(0, world.profile.duration_ms / 2)
-        yield from wait_until(lambda: not self._get_damaged_nodes(group) or not world.is_faulty)
-        backups = [node.disk.copy_files() for node in group.nodes]
-        index, saved_models = len(group.history.entries), group.save_models()
-        unapplied_commits = group.history.list_unapplied_commits()
-        yield random.uniform(0, world.profile.duration_ms / 2)
-        if not world.is_faulty or group.is_shut_down:
-            return
         group.shut_down()
         group.rollback_count += 1
         group.on_election = None
-        group.history.roll_back(index, unapplied_commits)
-        group.roll_back_models(saved_models)
+        group.history.roll_back(backup.applied_index, backup.unapplied_commits)
+        group.roll_back_models(backup.saved_models)
+        self._count_double_rollbacks(group)
         dead_nodes = []
         if world.profile.overrides_quorum and not self._get_damaged_nodes(group):
             dead_nodes = random.sample(group.nodes, len(group.nodes) // 2)
         self._damaged_nodes = [node for node in self._damaged_nodes if node.group is not group]
         self._damaged_nodes += dead_nodes
-        for node, files in zip(group.nodes, backups, strict=True):
+        for node, files in zip(group.nodes, backup.files, strict=True):
             self._backups.pop(node, None)
             node.is_held_down = node in dead_nodes
             if not node.is_held_down:
@@ -240,6 +264,14 @@ class Faults:
             group.start()
         if dead_nodes:
             yield from self._return_after_override(group, dead_nodes)
+
+    def _count_double_rollbacks(self, group):
+        world = self._world
+        for other in world.groups:
+            if other.rollback_count > (other is group):
+                kinds = sorted(item.name.partition("-")[0] for item in (group, other))
+                name = f"{kinds[0]} twice" if other is group else " and ".join(kinds)
+                world.counters[f"rolled back: {name}"] += 1
 
     def _return_after_override(self, group, dead_nodes):
         """Start `dead_nodes`, whose disks hold committed entries that the override discarded."""

@@ -199,7 +199,7 @@ class CoordinatorGroup(Group):
 
     def roll_back_models(self, backup):
         saved_models, open_lifetimes = backup
-        self.lifetimes.roll_back(open_lifetimes)
+        self.lifetimes.roll_back(deepcopy(open_lifetimes))
         self.world.counters["coordinator rolled back"] += 1
         for name, model in self.world.models.items():
             model.roll_back_log_state(*saved_models[name])

@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.consensus.witness import decode_witness
 from tests.simulation.scheduler import require
 
@@ -24,6 +23,7 @@ class History:
         self._retired_witnesses = {}
         self._restored_positions = set()  # Committed, but not yet applied, at a restored backup.
         self.diverged_names = set()  # Replicas that may hold entries which an override discarded.
+        self._discarded_term = 0  # The highest term of such an entry.
 
     def attach_replica(self, replica):
         """Check the state that `replica` booted with, and all that it applies or installs later."""
@@ -53,7 +53,7 @@ class History:
         return {key: value for entry in self.entries[:index] for key, value in entry.writes}
 
     def may_be_discarded(self, replica):
-        is_old = replica.machine.applied_term < OVERRIDE_TERM_INCREMENT
+        is_old = replica.machine.applied_term <= self._discarded_term
         return is_old and replica.raft.name in self.diverged_names
 
     def _check_restored_state(self, replica):
@@ -119,7 +119,7 @@ class History:
                 max(len(self.entries), raft.log.base_index) + 1, raft.commit_index + 1
             )
         }
-        return set(filter(self._is_witnessed, positions))
+        return set(filter(self._is_witnessed, positions)) | self._restored_positions
 
     def _is_witnessed(self, position):
         return self._is_on_majority(lambda witness: witness.last_position >= position)
@@ -137,5 +137,7 @@ class History:
         """Every disk of the group returns to a time at which `index` was the last applied one."""
         del self.entries[index:]
         self._restored_positions = unapplied_commits
+        self._discarded_term = max([self._discarded_term, *self._leaders])
+        self.diverged_names = set()
         self._leaders.clear()
         self._retired_witnesses.clear()

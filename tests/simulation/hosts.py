@@ -112,6 +112,8 @@ class Node:
                 random=Random(world.random.random()),
                 now_ms=self.get_monotonic_ms(),
                 overrides_quorum=self.overrides_quorum,
+                unix_time_us=int(1000 * (EPOCH_MS + self._scheduler.now_ms))
+                * (group.rollback_count > 1),
                 read_sensors=lambda: Readings(self.cpu_load),
             )
         except DamagedState as error:  # The application reads records while it loads its state.

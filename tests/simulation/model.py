@@ -109,7 +109,7 @@ class SiteModel:
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
     def record_rollback(self, backup_ms):
-        self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
+        self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
         self.is_rolled_back, self.restored_ms = True, inf
         settings = (self.total, self.policy, self.pooled, self.snapshot, *self.is_retired.values())
         for setting in settings:
@@ -275,23 +275,23 @@ class Model:
         self.lost_releases |= {
             key: item for key, item in self.releases.items() if key not in attributes["releases"]
         }
-        self.lost_closed_numbers = self.closed_numbers | self.superseded_numbers
+        self.lost_closed_numbers |= self.closed_numbers | self.superseded_numbers
         self.lost_closed_numbers |= self.settled_numbers
         self.lost_closed_numbers -= attributes["closed_numbers"]
-        self.lost_roster_version = self.active_rosters[-1].version
-        vars(self).update(attributes)
+        self.lost_roster_version = max(self.lost_roster_version, self.active_rosters[-1].version)
+        vars(self).update({name: copy.copy(value) for name, value in attributes.items()})
         self.has_lost_roster = self.lost_roster_version > self.active_rosters[-1].version
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         for name, site in self.sites.items():
             site.lost_quota_draws = site.quota_draws - draws[name][1]
-            site.recorded_draws, site.quota_draws, site.deferred_draws = draws[name]
+            site.recorded_draws, site.quota_draws, site.deferred_draws = map(set, draws[name])
             site.recorded_draws_at_backup = site.recorded_draws.copy()
         for attempt in self.attempts.values():
             # A site's own abort of a closed attempt can follow a commit that was still in transit.
             for name in attempt.commit_sites - attempt.outcomes.keys():
                 self.sites[name].unpublished_draws |= attempt.get_draws(name)
         self.rollback_count += 1
-        self.backup_ms, self.rollback_ms = backup_ms, self._scheduler.now_ms
+        self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
 
     def list_reported_values(self, site, setting, start_ms):
         """Return the values of `setting` that `site` or the coordinator has had since `start_ms`.

@@ -25,6 +25,7 @@ FAULT_NAMES = (
     "revive_stale_leader",
     "roll_back_elected_leader",
 )
+ROLLBACK_TARGETS = ("site", "site", "coordinator")
 STEWARD_ACTION_NAMES = (
     "rotate_snapshot",
     "retire_snapshot",
@@ -58,7 +59,7 @@ class Profile:
     forbids_smoker: bool  # One site refuses every histogram from the start.
     hides_sources: bool  # Only one replica per site can see the source files.
     roster_changes: tuple  # Each is "add", "drop", "replace" or "return".
-    rollback_target: str | None  # "site" or "coordinator".
+    rollback_targets: tuple  # Each is "site" (a random one) or "coordinator".
     overrides_quorum: bool  # The rollback spares a minority, which returns after an override.
     has_second_dataset: bool
     extends_schema: bool
@@ -123,7 +124,7 @@ def draw_profile(random, preset="swarm"):
         forbids_smoker=random.random() < 0.3,
         hides_sources=random.random() < 0.3,
         roster_changes=tuple(roster_changes) if random.random() < 0.25 else (),
-        rollback_target=choice(["site", "site", "coordinator"]) if random.random() < 0.25 else None,
+        rollback_targets=(choice(ROLLBACK_TARGETS),) if random.random() < 0.25 else (),
         overrides_quorum=random.random() < 0.4,
         has_second_dataset=random.random() < 0.15,
         extends_schema=random.random() < 0.15,
@@ -140,7 +141,7 @@ def draw_profile(random, preset="swarm"):
 _BASELINE = {
     "steward_action_names": (),
     "roster_changes": (),
-    "rollback_target": None,
+    "rollback_targets": (),
     "has_second_dataset": False,
     "extends_schema": False,
     "conflict_rate": 0,
@@ -220,9 +221,9 @@ PRESETS = {
     "stores": _CONSENSUS
     | {"fault_names": ("damage_disk", "crash_process"), "fault_interval_ms": 100},
     "conflicts": _PROTOCOL | {"conflict_rate": 0.5},
-    "restores": {"rollback_target": "site"},
-    "membership": {"roster_changes": ("replace", "drop", "return"), "rollback_target": "site"},
-    "coordinator_restores": {"rollback_target": "coordinator"},
+    "restores": {"rollback_targets": ("site",)},
+    "membership": {"roster_changes": ("replace", "drop", "return"), "rollback_targets": ("site",)},
+    "coordinator_restores": {"rollback_targets": ("coordinator",)},
     "datasets": {"has_second_dataset": True, "extends_schema": True},
     "schemas": _PROTOCOL
     | {"extends_schema": True, "query_count": 3, "request_count": 40, "steward_interval_ms": 800},
@@ -233,10 +234,10 @@ PRESETS = {
         "duration_ms": 3000,
         "isolates_site_at_reboot": True,
     },
-    "rollback": _PROTOCOL | {"rollback_target": "site"},
+    "rollback": _PROTOCOL | {"rollback_targets": ("site",)},
     "doubts": _PROTOCOL
     | {
-        "rollback_target": "site",
+        "rollback_targets": ("site",),
         "fault_names": ("crash_process",),
         "fault_interval_ms": 250,
         "duration_ms": 3000,
@@ -244,7 +245,7 @@ PRESETS = {
     },
     "dropped_doubts": _PROTOCOL
     | {
-        "rollback_target": "site",
+        "rollback_targets": ("site",),
         "site_replica_counts": (1, 1),
         "roster_changes": ("drop",),
         "fault_names": ("crash_process",),
@@ -254,18 +255,18 @@ PRESETS = {
     },
     "coordinator_rollback": _PROTOCOL
     | {
-        "rollback_target": "coordinator",
+        "rollback_targets": ("coordinator",),
         "fault_names": ("skew_clock",),
         "fault_interval_ms": 30,
         "query_count": 36,
     },
     "lost_charges": _PROTOCOL
-    | {"rollback_target": "coordinator", "query_count": 36, "reports_charges_first": True},
+    | {"rollback_targets": ("coordinator",), "query_count": 36, "reports_charges_first": True},
     "lost_quotas": _PROTOCOL
-    | {"rollback_target": "coordinator", "query_count": 36, "quota_count": 4},
+    | {"rollback_targets": ("coordinator",), "query_count": 36, "quota_count": 4},
     "incarnations": _PROTOCOL
     | {
-        "rollback_target": "coordinator",
+        "rollback_targets": ("coordinator",),
         "fault_names": ("transfer_leadership",),
         "fault_interval_ms": 200,
         "duration_ms": 3000,
@@ -296,6 +297,22 @@ PRESETS["lost_votes"] = PRESETS["doubts"] | {
     "steward_interval_ms": 200,
     "forbids_smoker": False,
 }
+_ROLLBACK_PAIRS = {
+    "coordinator_and_site": ("coordinator", "site"),
+    "two_sites": ("site", "site"),
+    "coordinator_twice": ("coordinator", "coordinator"),
+}
+_ROLLBACK_WORKLOADS = {
+    "": {},
+    "_drops": {"roster_changes": ("replace", "drop", "return"), "site_replica_counts": (1, 1, 3)},
+    "_pooled_drops": PRESETS["pooled_drops"] | {"duration_ms": 3000},
+}
+DOUBLE_ROLLBACK_PRESETS = {
+    name + suffix: workload | {"rollback_targets": targets}
+    for name, targets in _ROLLBACK_PAIRS.items()
+    for suffix, workload in _ROLLBACK_WORKLOADS.items()
+}
+PRESETS |= DOUBLE_ROLLBACK_PRESETS
 # The runner treats every attempt of these presets as one that was open at an upgrade.
 UNRECORDED_COMMIT_PRESETS = {
     f"unrecorded_{name}": PRESETS[name] for name in ("doubts", "dropped_doubts")

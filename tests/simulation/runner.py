@@ -40,6 +40,11 @@ class Failure(NamedTuple):
     replay_command: str
     traceback: str
 
+    @property
+    def kind(self):
+        """Return the start of `message`, without the names and numbers that vary between seeds."""
+        return re.sub(r"site-[a-e]|\b(ana|ben|cho|s?\d[\d.]*)\b", "_", self.message)[:160]
+
     def __str__(self):
         return f"seed {self.seed}: {self.message}\n  replay: {self.replay_command}"
 

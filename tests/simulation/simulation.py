@@ -150,17 +150,19 @@ class Simulation:
             for name, steward in dataset.stewards.items():
                 if name in dataset.members:
                     self.start_work(steward.run_workload(), self.sites[name])
-                if needs_approvals or profile.rollback_target:
+                if needs_approvals or profile.rollback_targets:
                     scheduler.start_task(steward.maintain_site())
         if needs_approvals:
             scheduler.start_task(self._operator.maintain_network())
             self.start_work(self._operator.change_rosters())
         if profile.extends_schema:
             self.start_work(self._operator.extend_schema())
-        if profile.rollback_target:
-            is_site = profile.rollback_target == "site"
-            group = self.random.choice(self.groups[1:]) if is_site else self.coordinator
-            self.start_work(self._faults.roll_back_group(group), group)
+        rollback_counts = Counter(
+            self.random.choice(self.groups[1:]) if target == "site" else self.coordinator
+            for target in profile.rollback_targets
+        )
+        for group, count in rollback_counts.items():
+            self.start_work(self._faults.roll_back_group(group, count), group)
         yield profile.duration_ms
         self.is_faulty = False
         self._faults.stop_faults()

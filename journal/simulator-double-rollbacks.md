@@ -1,0 +1,102 @@
+# Two rollbacks in one simulator run
+
+## Problem
+
+The simulator rolled back at most one group per run, but most open recovery bugs of 0.6.0 need two rollbacks, or a
+rollback and a drop. The recovery design also needed a measure of its complexity: the number of exceptions that the
+model must grant before the product passes.
+
+## Method
+
+A profile lists the groups to roll back. Different groups have independent backup and rollback times. A second rollback
+of one group restores the same backup or a newer one. Nine presets combine three pairs of targets with three workloads.
+
+The first run reported diverged replicas in 13 of 300 seeds of `coordinator_twice`, and wrong bytes in 12. Both came
+from the harness: it gave `Replica` no wall clock, so two overrides of one backup had the same term.
+
+## Failures of the 0.6.0 design
+
+Seeds 0 to 299 of each preset, with the product code of 1645abeb and the model of that commit:
+
+| Rolled back | Swarm workload | Replacement, drop and return | Drop with pooled releases |
+|---|---|---|---|
+| The coordinator and a site | 42 | 30 | 53 |
+| Two sites, or one twice | 0 | 0 | 2 |
+| The coordinator twice | 1 | 1 | 0 |
+
+| First violation of the seed | Seeds |
+|---|---|
+| A site asks its steward to account for lost time, or refuses for that reason, and the model knows no cause | 74 |
+| A published release is not recovered | 33 |
+| A site pays for an attempt that nobody committed, or that was refused | 11 |
+| Another refusal without a cause: pooled setting (2), quota, budget | 4 |
+| A release uses a snapshot that the site had replaced | 3 |
+| A site votes yes against its policy, or on a retired snapshot | 2 |
+| Values left a site without a charge | 2 |
+
+These 129 failures were not traced one by one. The first row is probably a gap of the model, which did not count a
+site's override as a restore. The second includes releases that no party still held.
+
+## Exceptions in the model of 0.6.0
+
+An exception is a condition under which the model, because of a rollback or a drop, accepts behaviour that it otherwise
+reports as a violation. One that is written in two functions counts once. Those for a cheating coordinator do not count.
+
+| | After a rollback of the coordinator, the model accepts | Function |
+|---|---|---|
+| C1 | An accepted request or a release that is unknown | `_may_be_lost` |
+| C2 | `unavailable` | `_is_transient` |
+| C3 | A refusal because of a site's settings at the backup | `list_reported_values` |
+| C4 | A repeat on a replaced snapshot | `_check_release` |
+| C5 | A site that acknowledges the abort of an attempt that it committed | `_check_outcome` |
+| C6 | A refused attempt that keeps charges | `check_refuse` |
+| C7 | `not_found` for a lost network snapshot | `_pins_lost_snapshot` |
+| C8 | `invalid_request` for a column of a lost schema | `_may_lack_columns` |
+| C9 | A site's refusal of a lost schema | `_has_refusal_cause` |
+| C10 | A site's refusal of a roster whose replacement was lost | `_uses_replaced_roster` |
+| C11 | A quota charge that is deferred until a second publication | `check_publish` |
+| C12 | A recovered draw that costs no quota | `check_recovery` |
+| C13 | A shared draw whose payer changes | `check_recovery` |
+| C14 | A repaired charge without a payer | `check_reported_commits` |
+| C15 | A settled charge without a payer | `_record_settlement` |
+| C16 | A quota that is exceeded by deferred charges | `audit_ledgers` |
+| C17 | No recovery of a release that has one site or a redirect | `_check_releases_were_recovered` |
+| C18 | The refusal of a provisional request | `_check_refusal` |
+| C19 | A refusal after too many closed attempt numbers | `_check_refusal` |
+| C20 | A refusal because the request may have ended in the lost entries | `_check_refusal` |
+| C21 | `quota_exceeded` because of other analysts' lost charges | `_get_lost_cost` |
+| C22 | `budget_exceeded` because of reservations alone | `_has_lost_draws` |
+
+| | After a rollback of a site | Function |
+|---|---|---|
+| S1 | Any yes vote before the restore | `check_reply` |
+| S2 | A yes vote in drift, if a publication was lost | `_check_yes_vote` |
+| S3 | A commit and an abort of one attempt | `_check_outcome` |
+| S4 | Restored charges above the total | `_check_budget` |
+| S5 | The backup's total | `list_merged_values` |
+| S6 | The backup's policy | `_may_restore_refuse` |
+| S7 | Pooled output that is disallowed | `_may_restore_refuse` |
+| S8 | `data_drift` because of a lost publication | `_may_restore_refuse` |
+| S9 | The refund of a draw that stayed sealed | `get_final_draws` |
+| S10 | A refused attempt that keeps charges, if its rows were withdrawn | `_are_lost_rows_withdrawn` |
+| S11 | A refusal after every yes, before any commit | `_check_refusal_charges` |
+| S12 | A charge for an attempt that was open at an upgrade | `are_commits_recorded` |
+| S13 | A dropped site that never detects its rollback | `check_settlement` |
+| S14 | A dropped site that pays for an attempt without a commit | `check_settlement` |
+| S15 | A reported charge without a payer | `check_reported_commits` |
+| S16 | A refusal that follows from a lost no vote | `_is_no_vote_lost` |
+| S17 | A refusal until the steward accounts for lost time | `may_lost_time_refuse` |
+| S18 | A new total below the charges, before the restore | `set_budget` |
+| S19 | A dropped site whose charges exceed its last total | `_audit_site` |
+
+| | After a drop | Function |
+|---|---|---|
+| D1 | An abort without a no vote | `check_call` |
+| D2 | A second draw and charge of a committed pooled release | `_is_abandoned` |
+| D3 | A commit and an abort of one attempt | `_check_outcome` |
+| D4 | A pinned request that moves to a successor | `_is_successor` |
+| D5 | Definitions that a successor inherits | `_check_definitions` |
+| D6 | The refusal of a body that the new sites cannot resolve | `_has_refusal_cause` |
+| D7 | The refusal of a pinned snapshot of an earlier roster | `_pins_inactive_roster` |
+
+That is 48 exceptions: 22, 19 and 7.
