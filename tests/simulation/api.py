@@ -20,7 +20,7 @@ INVALID_REQUEST = "invalid_request"
 COLD_START_REFUSAL = Refusal("unavailable", COLD_START_MESSAGE)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=32_768)
 def _call_cached(function, *arguments):
     return function(*arguments)
 

@@ -49,7 +49,7 @@ def check_replay(name, entries):
         if isinstance(entry.payload, bytes):
             result = (replayer.apply_command(entry.payload), replayer.application.serialize())
             require(result == (writes, state), f"P2: {name} diverges if it restarts at {index}")
-        replayer.application.restore(state)
+            replayer.application.restore(state)
 
 
 def serve_reads(machine):

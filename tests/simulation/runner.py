@@ -4,6 +4,7 @@ import re
 import traceback
 from collections import Counter
 from contextlib import contextmanager, nullcontext
+from functools import cache
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -12,6 +13,7 @@ from stickystats.coordinator.state import open_requests
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation
+from stickystats.site.state import administration
 from tests.simulation import analysts
 from tests.simulation.fixtures import (
     FORM_VERSION_2_LINEAGES,
@@ -30,6 +32,8 @@ PART_LIMITS = {"SIGNATURES_PER_PART": 4}
 SWEEP_LIMITS = {"SWEEP_STEP_REQUESTS": 1}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 DOCUMENT_LIMITS = {"PART_BYTES": 150, "MAX_PUBLISHED_BYTES": 300}
+# Each boot and each replayed entry derives the same public keys.
+MEMOIZED_FUNCTIONS = {"get_member": cache(administration.get_member)}
 PACKED_WORKLOAD = list(WORKLOAD_QUERIES)
 PACKED_WORKLOAD[::3] = PACKED_QUERIES
 
@@ -75,6 +79,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                 has_parts = is_swarm and seed % 17 < 2
                 with (
                     patch.object(analysts, "WORKLOAD_QUERIES", queries),
+                    patch.dict(vars(administration), MEMOIZED_FUNCTIONS),
                     patch.dict(vars(publisher), DOCUMENT_LIMITS if has_parts else {}),
                     patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
