@@ -7,6 +7,7 @@ Each row is a shape of conditions. Each column is a defect in one more statistic
 
 import argparse
 import json
+import re
 import time
 from collections.abc import Callable
 from random import Random
@@ -17,7 +18,7 @@ from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import load_schema
+from stickystats.query.schema import parse_schema
 from stickystats.runtime.memory import pause_garbage_collection
 
 WHERE_COUNT = 15
@@ -108,7 +109,9 @@ def build_body(texts: list[str], defect: dict[str, Any]) -> bytes:
 
 def time_body(body: bytes, repeat_count: int) -> str:
     """Return the least CPU time in ms, after the status that the body gets."""
-    schema, times_s, status = load_schema(SCHEMA_PATH), [], "ok"
+    # The generated codes belong to no system.
+    schema_text = re.sub('system = ".*"', 'pattern = "[0-9A-Z]+"', SCHEMA_PATH.read_text())
+    schema, times_s, status = parse_schema(schema_text), [], "ok"
     for _ in range(repeat_count):
         start_s = time.process_time()
         try:

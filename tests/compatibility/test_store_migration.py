@@ -183,7 +183,10 @@ def count_codes(directory):
     histogram = {"kind": "histogram", "by": [create_axis("medium", 251)]}
     fields = [histogram | {"where": f"has_code(codes, '{code}')"} for code in CODES[:8]]
     return [
-        item.tolist() for item in store.evaluate(create_statistics(store.manifest.schema, *fields))
+        item.tolist()
+        for item in store.evaluate(
+            create_statistics(declare_spelling(store.manifest.schema), *fields)
+        )
     ]
 
 

@@ -16,7 +16,7 @@ ward = {{ type = "category", values = {json.dumps(WARDS)}, nullable = true }}
 "last visit" = {{ type = "date", min = 2000-01-01, max = 2030-12-31 }}
 bmi = {{ type = "decimal", scale = 1, min = 10, max = 80 }}
 sex = {{ type = "category", values = ["female", "male"] }}
-diagnoses = {{ type = "codes" }}
+diagnoses = {{ type = "codes", pattern = ".+" }}
 """
 
 

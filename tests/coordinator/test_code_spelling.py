@@ -30,8 +30,7 @@ def admit_pattern(log, pattern, rho="1"):
 def release_id(log, pattern, monkeypatch):
     """The id of a request that a version without spelling rules admitted."""
     with monkeypatch.context() as patch:
-        patch.setattr(code_patterns, "_describe_pattern_error", lambda *_: None)
-        patch.setattr(code_patterns, "_list_other_spellings", lambda *_: [])
+        patch.setattr(code_patterns, "_find_pattern_error", lambda *_: None)
         return admit_pattern(log, pattern)
 
 
@@ -39,7 +38,7 @@ def test_only_the_admitted_request_repeats(log, pattern, release_id):
     assert admit_pattern(log, pattern) == release_id
     log.publish_release(release_id)
     assert admit_pattern(log, pattern) == release_id
-    with pytest.raises(InvalidRequest, match="can match no code"):
+    with pytest.raises(InvalidRequest, match="is invalid for column"):
         admit_pattern(log, pattern, rho="2")
     assert not log.requests
 

@@ -290,7 +290,7 @@ def test_one_analyst_cannot_occupy_every_worker(network):
     """Another caller is answered while every costly body waits for the analyst's paused worker."""
     source, token = random.Random(4), create_analyst(network)
     bodies = [encode_counts([build_nested_where(source, 50_000)] * 2 + ["?"]) for _ in range(16)]
-    code_list = f"has_code(diagnoses, {', '.join(repr(f'A{index:07}') for index in range(2000))})"
+    code_list = f"has_code(diagnoses, {', '.join(repr(f'A00.{n:04}') for n in range(2000))})"
     for pid in list_worker_pids(network):
         with suppress(ProcessLookupError):  # The pool has stopped an idle worker.
             os.kill(pid, signal.SIGKILL)

@@ -15,7 +15,9 @@ def create_large_statistics(request_index):
 
 def test_large_prepares_drain_after_a_site_outage(create_network, tmp_path):
     schema_path, source = tmp_path / "schema.toml", tmp_path / "rows.csv"
-    schema_path.write_text('dataset = "people"\nkey = "id"\n[columns.tags]\ntype = "codes"\n')
+    schema_path.write_text(
+        'dataset = "people"\nkey = "id"\n[columns.tags]\ntype = "codes"\npattern = ".+"'
+    )
     source.write_text("id,tags\n1,A|B\n2,B\n")
     network = create_network(
         site_count=1, schema_path=schema_path, replica_count=1, coordinator_count=1

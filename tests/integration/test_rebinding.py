@@ -17,11 +17,11 @@ def test_bound_id_accepts_the_spellings_of_earlier_versions(create_network, tmp_
     network = create_network(
         site_count=1, replica_count=1, coordinator_count=1, schema_path=schema_path
     )
-    path = write_csv(tmp_path, f"{SOURCE}8,{'A' * 300}\n")
+    path = write_csv(tmp_path, f"{SOURCE}8,metformin\n")
     other_path = write_csv(tmp_path, f"{SOURCE}8,I10\n", "other.csv")
     for markers, invalid in [("none", "error"), ("0.3.0", "null"), ("0.5.0", "null")]:
         options = LoadOptions(invalid=invalid)
-        with pytest.raises(LoadError, match="lower case"):
+        with pytest.raises(LoadError, match="official spelling"):
             network.publish("site-01", markers, path, options=options)
         with monkeypatch.context() as patch:  # Load a new id as the earlier version did.
             patch.setattr(operations, "_list_load_options", lambda options, _: [options])

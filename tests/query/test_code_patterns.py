@@ -4,13 +4,18 @@ from itertools import product
 
 import pytest
 
-from stickystats.query.codes import describe_code_error
+from stickystats.query.code_patterns import parse_code_patterns
+from stickystats.query.codes import find_code_error
 from stickystats.query.comparisons import build_code_test
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.schema import Column, is_valid_code
+from stickystats.query.schema import Column, matches_pattern
 
 PLAIN = Column("diagnoses", "codes")
-LOCAL = Column("wards", "codes")
+ICD_10 = Column("diagnoses", "codes", system="icd10")
+ICD_9 = Column("x", "codes", system="icd9")
+OMOP = Column("x", "codes", system="omop")
+VALIDATED = Column("diagnoses", "codes", system="icd10", normalize=False)
+PROCEDURES = Column("x", "codes", pattern="[0-9.]+", system="icd9_procedure", normalize=False)
 NORMALIZED = Column("diagnoses", "codes", ignore_characters=".-", ignore_case=True)
 DECLARED = Column("diagnoses", "codes", ignore_characters=".", ignore_case=True, pattern=r"\w+")
 DOTTED = Column("diagnoses", "codes", pattern=r"[A-Z][0-9]{2}(\.[0-9]{1,2})?")
@@ -25,7 +30,9 @@ def get_error_message(column, pattern):
     return str(caught.value)
 
 
-@pytest.mark.parametrize("column", [PLAIN, NORMALIZED, DECLARED, DOTTED, UNDOTTED])
+@pytest.mark.parametrize(
+    "column", [PLAIN, NORMALIZED, DECLARED, DOTTED, UNDOTTED, ICD_10, VALIDATED]
+)
 @pytest.mark.parametrize(
     ("patterns", "expected"),
     [
@@ -49,30 +56,24 @@ def test_notation_is_refused_whatever_the_column_declares(column, patterns, expe
         (PLAIN, "e11*", "'E11*'"),
         (PLAIN, "i10", "'I10'"),
         (PLAIN, "S72.001a", "'S72.001A'"),
-        (PLAIN, "250.xx", "'250*'"),
         (PLAIN, "E11.6x", "'E11.6*'"),
-        (PLAIN, "401-403", "'401*', '402*', '403*'"),
-        (PLAIN, "E119", "'E11.9', 'E119'"),
-        (PLAIN, "E1165", "'E11.65', 'E1165'"),
-        (PLAIN, "E119*", "'E11.9*', 'E119*'"),
-        (PLAIN, "W19XXXA", "'W19.XXXA', 'W19XXXA'"),
-        (Column("dx1", "codes", ignore_case=True), "e119", "'E11.9', 'e119'"),
-        (LOCAL, "E119", "'E11.9', 'E119'"),
-        (LOCAL, "25000", "'250.00', '25000'"),
-        (LOCAL, "4019*", "'401.9*', '40.19*', '4019*'"),
-        (LOCAL, "E8889", "'E88.89', 'E888.9', 'E8889'"),
-        (LOCAL, "E9500", "'E950.0', 'E9500'"),
-        (LOCAL, "E950.x", "'E950*'"),
-        (LOCAL, "e950.0", "'E950.0'"),
-        (LOCAL, "E882", "'E88.2', 'E882'"),
-        (LOCAL, "F32A", "'F32.A', 'F32A'"),
-        (LOCAL, "M1A00X0", "'M1A.00X0', 'M1A00X0'"),
-        (LOCAL, "e11*", "'E11*'"),
-        (Column("x", "codes", pattern="[0-9A-Z.]+|NA"), "E119", "'E11.9', 'E119'"),
         (PLAIN, "E11.6-", "'E11.6*'"),
-        (PLAIN, "250.-", "'250*'"),
-        (PLAIN, "E11.", "'E11'"),
-        (LOCAL, "a10ba02", "'A10BA02'"),
+        (PLAIN, "E119", "'E11.9'"),
+        (PLAIN, "E119*", "'E11.9*'"),
+        (PLAIN, "W19XXXA", "'W19.XXXA'"),
+        (PLAIN, "E11.", "'E11*'"),
+        (PLAIN, "a10ba02", "'A10BA02'"),
+        (PLAIN, "ICD10:E11.9", "'E11.9'"),
+        (VALIDATED, "e119", "'E11.9'"),
+        (VALIDATED, "N02A", "'N02.A'"),
+        (PROCEDURES, "470*", "'47.0*'"),
+        (ICD_10, "E11%", "'E11*'"),
+        (ICD_10, "E1", "'E1*'"),
+        (ICD_10, "I10, i119", "'I10', 'I11.9'"),
+        (ICD_9, "250.xx", "'250*'"),
+        (ICD_9, "E950.x", "'E950*'"),
+        (ICD_9, "401-403", "'401*', '402*', '403*'"),
+        (OMOP, "201826.0", "'201826'"),
         (DOTTED, "E119", "'E11.9'"),
         (DOTTED, "e116*", "'E11.6*'"),
         (UNDOTTED, "E11.9", "'E119'"),
@@ -86,21 +87,19 @@ def test_other_spelling_is_refused_with_the_spelling_of_the_column(column, patte
 
 @pytest.mark.parametrize("pattern", ["A00-B99", "E14-E10", "A10BA-A10BX"])
 def test_range_that_has_no_expansion_is_refused(pattern):
-    assert "give each code its own quotes" in get_error_message(PLAIN, pattern)
+    assert "each in its own quotes" in get_error_message(ICD_10, pattern)
 
 
 @pytest.mark.parametrize(
     ("column", "patterns"),
     [
-        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "M21.6X", "I10X", "NA*"]),
-        (PLAIN, ["4548-4", "0002-1433", "0002-1433-80", "50090-347", "9734/3-C04.1", "COVID-19"]),
-        (PLAIN, ["insulin glargine", "H33z.", "C10..", "a123.", "A12-345", "100-12"]),
-        (LOCAL, ["a1", "470", "44054006", "W12-A", "A12-*", "insulin *", "100+"]),
-        (Column("x", "codes", pattern="([0-9A-F.]|-)+|G[0-9]{4}"), ["G8686", "G868*", "E11.9"]),
-        (
-            Column("medications", "codes"),
-            ["A10BA02", "L01XE01", "A10B*", "A10BX", "24 HR metformin", "5-fluorouracil"],
-        ),
+        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "E11.*", "A10BA02", "A10B*", "N02A", "*"]),
+        (VALIDATED, ["E11.9", "E11.*", "E1*", "*"]),
+        (OMOP, ["201826", "*"]),
+        (Column("x", "codes", pattern=".+"), ["insulin glargine", "insulin *", "A12-*", "8140/3"]),
+        (Column("x", "codes", pattern="E[0-9]{2}[.][0-9]+|E[0-9]{4}"), ["E11.65", "E1165"]),
+        (Column("x", "codes", pattern="[0-9A-Z]+", system="icd10", normalize=False), ["E119"]),
+        (Column("x", "codes", ignore_characters="-", system="loinc"), ["45484"]),
         (UNDOTTED, ["E119", "E116*"]),
         (LOWER_CASE, ["e11.9", "e11*"]),
         (Column("x", "codes", pattern=r"[A-Z0-9.-]+|NaN"), ["E10-E14", "I10.X", "NaN"]),
@@ -112,13 +111,32 @@ def test_real_code_keeps_its_canonical_form(column, patterns):
         assert [*leaf.codes, *(f"{prefix}*" for prefix in leaf.prefixes)] == [pattern]
 
 
-def test_list_with_both_spellings_is_accepted():
-    assert build_code_test(PLAIN, ["E119", "E11.9"]).when_true.codes == ("E11.9", "E119")
+@pytest.mark.parametrize("name", ["diagnoses", "medications", "procedures", "x"])
+@pytest.mark.parametrize(
+    "pattern", ["metformin", "metformin*", "860975", "250.00", "470*", "4548-4"]
+)
+def test_column_without_a_declaration_takes_only_icd_10_and_atc(name, pattern):
+    assert "need a declaration" in get_error_message(Column(name, "codes"), pattern)
 
 
-def test_filler_x_loads_and_is_queried_in_its_normalized_spelling():
-    assert describe_code_error(NORMALIZED, "I10.X") is None
-    assert "if it is one code, write 'I10X'" in get_error_message(NORMALIZED, "I10.X")
+@pytest.mark.parametrize("system", ["loinc", "rxnorm", "snomed", "omop"])
+def test_prefix_is_refused_in_a_system_without_prefixes(system):
+    assert "has no prefixes" in get_error_message(Column("x", "codes", system=system), "373200*")
+
+
+def test_system_normalizes_codes_and_prefixes():
+    patterns = ["e119", " E11.9 ", "ICD10:E119", "n184*", "I10.*"]
+    assert parse_code_patterns(ICD_10, patterns) == (["E11.9"] * 3, ["N18.4", "I10"])
+    column = Column("x", "codes", ignore_characters=".", system="icd9")
+    assert parse_code_patterns(column, ["v58.69", "250.0*"]) == (["V5869"], ["2500"])
+    assert "not an ICD-9 diagnosis code" in get_error_message(column, "47.01")
+
+
+def test_system_that_only_validates_changes_no_canonical_form():
+    patterns = ["E11.9", "E119", "e11*", "E11.*", "metformin"]
+    expected = (["E11.9", "E119", "metformin"], ["e11", "E11."])
+    for column in (PLAIN, VALIDATED):
+        assert parse_code_patterns(column, patterns, validates_codes=False) == expected
 
 
 @pytest.mark.parametrize(
@@ -133,8 +151,8 @@ def test_filler_x_loads_and_is_queried_in_its_normalized_spelling():
 def test_prefix_is_valid_exactly_if_a_valid_code_starts_with_it(pattern):
     column = Column("x", "codes", pattern=pattern)
     texts = ["".join(it) for length in range(6) for it in product("A1.]", repeat=length)]
-    codes = [text for text in texts if is_valid_code(column, text)]
+    codes = [text for text in texts if matches_pattern(column, text)]
     expected = {code[:length] for code in codes for length in range(6)}
     for text in texts:
         if "]" not in text:
-            assert (describe_code_error(column, text, is_prefix=True) is None) == (text in expected)
+            assert (find_code_error(column, text, is_prefix=True) is None) == (text in expected)

@@ -4,16 +4,10 @@ from hashlib import sha256
 
 import pytest
 
-from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.query import identity
-from stickystats.query.schema import parse_schema
 from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from tests.support.query import PATIENTS as SCHEMA
 from tests.support.strategies import canonicalize_statistic
-
-# Without a pattern, a column refuses the code with a quote that one vector has.
-SCHEMA = parse_schema(
-    SCHEMA_PATH.read_text().replace('type = "codes"', 'type = "codes"\npattern = ".+"')
-)
 
 # (request fields, definition, statistic id)
 GOLDEN_STATISTICS = [

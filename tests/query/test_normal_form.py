@@ -40,8 +40,8 @@ def create_schema(sexes=("f", "m")):
         zip = {{type = "integer", min = 0, max = 99999}}
         sex = {{type = "category", values = {list(sexes)}}}
         smoker = {{type = "boolean"}}
-        diagnoses = {{type = "codes"}}
-        drugs = {{type = "codes"}}
+        diagnoses = {{type = "codes", pattern = ".+"}}
+        drugs = {{type = "codes", pattern = ".+"}}
     """)
 
 
@@ -141,7 +141,13 @@ def test_mean_omits_a_null_test_that_results_from_merging_two_leaves():
 @pytest.mark.parametrize("kind", ["mean", "count"])
 def test_statistics_share_the_work_on_a_cohort_of_overlapping_code_lists(kind):
     columns = [f'lab{index} = {{ type = "integer", min = 0, max = 99 }}' for index in range(50)]
-    lines = ['dataset = "d"', 'key = "id"', "[columns]", 'dx = { type = "codes" }', *columns]
+    lines = [
+        'dataset = "d"',
+        'key = "id"',
+        "[columns]",
+        'dx = { type = "codes", pattern = ".+" }',
+        *columns,
+    ]
     schema = parse_schema("\n".join(lines))
     codes = [repr(f"C{number // 10}.{number % 10}") for number in range(100, 990)]
     slices = [(429, 579), (354, 504), (311, 348), (297, 447), (53, 203), (258, 295)]

@@ -216,25 +216,16 @@ def test_duplicate_conjunct_is_simplified_once():
         ("E11%", "'E11*'"),
         ("E11?", "'E11*'"),
         ("E11_", "'E11*'"),
-        ("E11._", "'E11.*'"),
+        ("E11._", "'E11*'"),
         ("^E11.*", "'E11*'"),
         ("E11.9, E11.2", "'E11.9', 'E11.2'"),
         ("E11.9 I10", "'E11.9', 'I10'"),
         ("E11*|E13*", "'E11*', 'E13*'"),
         ("E11%;I10", "'E11*', 'I10'"),
-        ('["E119"]', "'E119', 'E11.9'"),
+        ('["E119"]', "'E11.9'"),
     ],
 )
 def test_pattern_that_can_match_no_code_is_refused_with_its_spelling(pattern, expected):
     with pytest.raises(InvalidRequest) as caught:
-        parse_text(f"has_code(diagnoses, 'I10', '{pattern}')")
+        build_code_test(Column("diagnoses", "codes"), ["I10", pattern])
     assert str(caught.value).endswith(f"write has_code(diagnoses, {expected})")
-
-
-@pytest.mark.parametrize(("pattern", "expected"), [("201826.0", "'201826'"), ("250_", "'250*'")])
-def test_unmatchable_code_is_refused_on_a_column_without_a_pattern(pattern, expected):
-    column = Column("codes", "codes")
-    build_code_test(column, ["250.0", "A_1", "201826"])
-    with pytest.raises(InvalidRequest) as caught:
-        build_code_test(column, [pattern])
-    assert str(caught.value).endswith(f"write has_code(codes, {expected})")

@@ -6,10 +6,11 @@ import numpy as np
 from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 
+from stickystats.query.codes import normalize_code
 from stickystats.query.description import format_where, get_axis_labels
 from stickystats.query.predicate import FALSE, TRUE, And, CategorySet, Constant, HasCode, Or
 from stickystats.query.request import ReleaseRequest, define_statistics
-from stickystats.query.schema import normalize_code, parse_schema
+from stickystats.query.schema import parse_schema
 from stickystats.query.statistic import CasesAxis, ValuesAxis, check_statistic
 from stickystats.query.statistic_codec import decode_statistic, encode_statistic
 from tests.support import strategies

@@ -4,15 +4,15 @@ import re
 import pytest
 from hypothesis import given
 
-from stickystats.query.codes import describe_code_error
+from stickystats.query.codes import find_code_error, normalize_code
 from stickystats.query.schema import (
     Column,
     InvalidSchema,
     check_schema_extension,
     decode_schema,
     encode_schema,
-    is_valid_code,
-    normalize_code,
+    matches_pattern,
+    parse_column,
     parse_schema,
 )
 from tests.support import strategies
@@ -129,34 +129,25 @@ def test_any_other_change_is_not_an_extension(schema, message):
 def test_pattern_matches_the_whole_normalized_code():
     column = Column("x", "codes", ignore_characters=".x", ignore_case=True, pattern=r"[a-z]\d+")
     assert normalize_code(column, " n18.4X ") == "N184"
-    assert is_valid_code(column, "N184")
-    assert not is_valid_code(column, "N184A")
+    assert matches_pattern(column, "N184")
+    assert not matches_pattern(column, "N184A")
     assert normalize_code(Column("x", "codes"), " n18.4 ") == "n18.4"
 
 
-@pytest.mark.parametrize(
-    ("texts", "expected"),
-    [
-        (["E11.9", "8140/3", "0002-1433-80", "insulin glargine", "saline 0.9%", "Crohn's"], None),
-        (["E11.9 I10", "E119 ,I10", "a;b", "E11|I10", "4019 25000", "E11/I10"], "several codes"),
-        (["E11.9 Type 2 diabetes", "E11 OR I10"], "followed by other text"),
-        (["['I10']", "{I10}", '"I10"', "'0389", '="0389"', "E1[01]"], "quotes or brackets"),
-        (["E11%", "250%", "%statin", "insulin g%", "E1?", "^E11", "N08.3*"], "wildcard"),
-        (["E11\u200b", "\ufeffE11"], "invisible"),
-    ],
-)
-def test_text_is_one_code_unless_only_a_pattern_could_allow_it(texts, expected):
-    for text in texts:
-        error = describe_code_error(Column("x", "codes"), text)
-        assert error is None if expected is None else expected in error, text
-        assert describe_code_error(Column("x", "codes", pattern=".+"), text) is None
+def test_column_declaration_has_a_known_system():
+    column = parse_column("x", {"type": "code", "system": "loinc", "nullable": True})
+    assert column == Column("x", "code", nullable=True, system="loinc")
+    with pytest.raises(ValueError, match="unknown system 'ICD-10'; expected one of icd10, icd9"):
+        parse_column("x", {"type": "codes", "system": "ICD-10"})
+    with pytest.raises(ValueError, match="'normalize' requires the field 'system'"):
+        parse_column("x", {"type": "codes", "normalize": False})
 
 
 def test_prefix_need_not_match_the_pattern():
     column = Column("x", "codes", pattern="[A-Z][0-9]{2}")
-    assert "does not match the pattern" in describe_code_error(column, "E1")
-    assert describe_code_error(column, "E1", is_prefix=True) is None
-    assert "wildcard" in describe_code_error(column, "E1%", is_prefix=True)
+    assert "does not match the pattern" in find_code_error(column, "E1").kind
+    assert find_code_error(column, "E1", is_prefix=True) is None
+    assert find_code_error(column, "E1%", is_prefix=True)
 
 
 def test_extension_may_add_a_pattern_or_alternatives_but_not_narrow_one():

@@ -3,19 +3,14 @@ import json
 import pytest
 
 from benchmarks.traffic import HEAVY_SHAPES, Traffic
-from stickystats.cluster.synthetic import SCHEMA_PATH
 from stickystats.query import work
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_SCAN_WORK
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
 from stickystats.query.statistic_codec import encode_statistic
 from stickystats.query.validation import DefinitionValidator
 from stickystats.query.work import check_scan_work
-
-SCHEMA = parse_schema(
-    SCHEMA_PATH.read_text().replace('"codes"', '"codes"\npattern = "[A-Z].*|[0-9]+"')
-)
+from tests.support.query import PATIENTS as SCHEMA
 
 
 def get_work(body):

@@ -14,7 +14,7 @@ from tests.site.test_workers import Site
 from tests.support.loading import create_schema, write_parquet
 from tests.support.stores import build_store
 
-SCHEMA = create_schema('type = "codes"')
+SCHEMA = create_schema('type = "codes", pattern = ".+"')
 
 
 @pytest.fixture

@@ -160,7 +160,7 @@ def test_ambiguous_value_stops_the_load_despite_invalid_null(
         ('type = "category", values = ["ab", "AB"]', ["Ab"], "exact spelling"),
         (CODES, ["E11", "I10|1X"], r"row 2.*'1X' does not match the pattern"),
         ('type = "codes"', ["I10", "E11;I10"], "row 2.*'E11;I10' looks like several codes"),
-        ('type = "codes"', ["['I10']"], "has quotes or brackets"),
+        ('type = "codes"', ["'I10'"], "other characters beside its code"),
         ('type = "codes"', ["NA"], "pass --null 'NA'"),
     ],
 )
@@ -214,7 +214,6 @@ def test_codes_keep_their_spelling(tmp_path):
     codes = ["0389", "25.00", "250.0", "250.00", "389", "insulin glargine"]
     declaration = 'type = "codes", pattern = "[0-9]+|.+"'
     assert load_column(tmp_path, declaration, codes) == [[code] for code in codes]
-    assert load_column(tmp_path, 'type = "codes"', ["250.00"]) == [["250.00"]]
     values = pa.array([4019.0, 1e15, None])
     assert load_column(tmp_path, declaration, values) == [["4019"], [str(10**15)], []]
 
@@ -256,28 +255,10 @@ def test_fractional_float_is_no_code(tmp_path):
 @pytest.mark.parametrize(
     ("codes", "expected"),
     [
-        (["E11.9", "E119", "e11.9"], 'declare ignore_characters = "." and ignore_case = true in'),
-        (["E11.9", "e11.9"], "declare ignore_case = true in"),
-        (["0002-1433", "00021433"], 'declare ignore_characters = "-" in'),
-    ],
-)
-def test_spellings_of_one_code_are_refused(tmp_path, codes, expected):
-    with pytest.raises(LoadError, match=f"{expected}|export upper case"):
-        load_column(tmp_path, 'type = "codes"', codes)
-    declaration = 'type = "codes", pattern = "[A-Za-z0-9.-]+"'
-    with pytest.raises(LoadError, match=expected):
-        load_column(tmp_path, declaration, codes)
-    loaded = load_column(tmp_path, declaration, codes, exact_spelling_columns=("x",))
-    assert loaded == [[code] for code in codes]
-
-
-@pytest.mark.parametrize(
-    ("codes", "expected"),
-    [
-        (["E119", "I10", "J449", "N184", "S72001A"], "ICD without the point"),
-        (["4019", "25000", "V5869", "E8889"], "ICD without the point"),
-        (["G8686", "99213"], "declare the column's spelling"),
-        (["e11.9"], "export upper case"),
+        (["E119", "I10", "J449", "N184", "S72001A"], "official spelling"),
+        (["4019", "25000", "V5869", "E8889"], "need a declaration"),
+        (["G8686", "99213"], "need a declaration"),
+        (["e11.9"], "official spelling"),
         (["E10-E14"], "range of codes"),
         (["I10.X"], "placeholder"),
     ],
@@ -294,7 +275,6 @@ def test_spelling_that_queries_would_miss_needs_a_pattern(tmp_path, codes, expec
     [
         ["A10BA02", "B01AC", "C10AA05", "J01C", "N06AB06"],
         ["E11", "I10", "J44", "N18", "S72"],
-        ["860", "860975", "44054006"],
     ],
 )
 def test_code_system_without_points_needs_no_pattern(tmp_path, codes):
@@ -330,4 +310,6 @@ def test_work_for_a_category_is_linear_in_its_values():
 
 
 def test_integer_codes_load_as_text(tmp_path):
-    assert load_column(tmp_path, 'type = "codes"', pa.array([[9, 10]])) == [["10", "9"]]
+    assert load_column(tmp_path, 'type = "codes", system = "omop"', pa.array([[9, 10]])) == [
+        ["10", "9"]
+    ]

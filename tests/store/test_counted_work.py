@@ -177,7 +177,7 @@ def test_one_row_adds_one_chunk_to_the_work_at_all_window_offsets_together(count
 
 def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_block(count_work, tmp_path):
     """With the code A, each requested code's range of ids ends in another line of the directory."""
-    schema, block_count = create_schema('type = "codes"'), 16
+    schema, block_count = create_schema('type = "codes", pattern = ".+"'), 16
     codes = [f"C{index:07}" for index in range(1024)]
     where = f"has_code(x, {', '.join(map(repr, codes[126::256]))})"
     statistics = create_statistics(schema, {"kind": "count", "where": where})
@@ -199,7 +199,10 @@ def test_a_code_that_shifts_all_ids_adds_no_cache_line_per_pattern(
     count_work, tmp_path, monkeypatch, max_zoned_work
 ):
     """With the code A, each requested code is at the edge of a subtree and of two cache lines."""
-    schema, codes = create_schema('type = "codes"'), [f"C{index:07}" for index in range(16_384)]
+    schema, codes = (
+        create_schema('type = "codes", pattern = ".+"'),
+        [f"C{index:07}" for index in range(16_384)],
+    )
     monkeypatch.setattr(planner, "MAX_ZONED_WORK", max_zoned_work)
     patterns, means = codes[254::256], []
     where = f"has_code(x, {', '.join(map(repr, patterns))})"

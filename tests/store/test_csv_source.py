@@ -40,7 +40,7 @@ def test_variant_loads_like_the_clean_file(tmp_path, name):
 
 @pytest.mark.parametrize("encoding", ["utf-16", "cp1252"])
 def test_other_encoding_needs_the_option(tmp_path, encoding):
-    text = CLEAN_CSV.replace("N18.4", "Ñ18")
+    text = CLEAN_CSV.replace("N18.4", "N18.4\N{NO-BREAK SPACE}")
     with pytest.raises(LoadError, match=r"line \d.*--encoding"):
         validate_sources(SCHEMA, [write_csv(tmp_path, text, encoding=encoding)])
     expected = validate_csv(tmp_path, text).fingerprint

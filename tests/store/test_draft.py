@@ -19,7 +19,7 @@ def write_source(directory, last_row=""):
         weight = f"{53 + index % 41},{index % 10}" if index % 9 else "NA"
         lines.append(
             f"Person {index};{index};{18 + index % 70};{weight};{date:%d.%m.%Y};"
-            f"{['Yes', 'No'][index % 2]};{['female', 'male', 'MALE'][index % 3]};I10|E{index}"
+            f"{['Yes', 'No'][index % 2]};{['female', 'male', 'MALE'][index % 3]};I10|E{index:03}"
         )
     return write_csv(directory, "\n".join([*lines, last_row]))
 
@@ -109,23 +109,25 @@ def test_draft_accepts_the_rows_beyond_its_sample(tmp_path, monkeypatch):
 @pytest.mark.parametrize(
     ("codes", "expected"),
     [
-        (["E11.9|I10", "E119", "e11.9"], (".", True)),
-        (["E11.9", "E119", "e11.9"], (".", True)),
-        (["401.9|250.00", "4019"], (".", False)),
-        (["4019|25000", "V5869|E8889"], (".", True)),
-        (["25.00|250.0", "401.9"], ("", False)),
+        (["E11.9|I10", "E119", "e11.9"], "icd10"),
+        (["E11.9", "E119", "e11.9"], "icd10"),
+        (["401.9|250.00", "4019"], "icd9"),
+        (["4019|25000", "V5869|E8889"], "icd9"),
+        (["A10BA02|C09AA03"], "atc"),
+        (["25.00|250.0", "401.9"], None),
     ],
 )
-def test_draft_declares_the_normalization_of_codes(tmp_path, codes, expected):
+def test_draft_declares_the_system_of_codes(tmp_path, codes, expected):
     path = write_table(tmp_path, "id,codes", lambda i: f"{i},{codes[i % len(codes)]}")
     (column,) = parse_schema(draft_schema([path]).text).columns
-    assert (column.ignore_characters, column.ignore_case) == expected
+    assert column.system == expected
 
 
-def test_draft_declares_the_spelling_of_short_procedure_codes(tmp_path):
+def test_draft_lists_the_systems_that_the_codes_do_not_distinguish(tmp_path):
     path = write_table(tmp_path, "id,procedures", lambda i: f"{i},470|{500 + i % 5}")
-    (column,) = parse_schema(draft_schema([path]).text).columns
-    assert column.ignore_characters == "."
+    text = draft_schema([path]).text
+    assert parse_schema(text).columns[0].system is None
+    assert 'by system = "icd9" or "icd9_procedure" or "rxnorm" or "omop".' in text
 
 
 @pytest.mark.parametrize("key", [None, "encounter_id"])

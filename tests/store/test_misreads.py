@@ -30,7 +30,8 @@ WIDE_DATE = DATE.replace("2000", "1900")
 DOSE = 'type = "decimal", scale = 3, min = -10, max = 200000, nullable = true'
 DAYS_OF_2024 = [datetime.date(2024, 1, 1) + datetime.timedelta(days) for days in range(366)]
 CODES_SCHEMA = parse_schema(
-    'dataset = "d"\nkey = "id"\n[columns]\nx = { type = "codes" }\ny = { type = "codes" }'
+    'dataset = "d"\nkey = "id"\n[columns]\n'
+    'x = { type = "codes", pattern = ".+" }\ny = { type = "codes", pattern = ".+" }'
 )
 
 

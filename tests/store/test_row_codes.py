@@ -14,11 +14,11 @@ from stickystats.store.options import LoadError
 from tests.support.loading import write_parquet
 from tests.support.network import run_command, start_network, wait_until
 
-CODES = [f"C{index}" for index in range(2000)]
+CODES = [f"CODE{index}" for index in range(2000)]
 
 
 def format_schema(declaration=""):
-    columns = 'x = { type = "codes" }\ny = { type = "codes" }'
+    columns = 'x = { type = "codes", pattern = ".+" }\ny = { type = "codes", pattern = ".+" }'
     return f'dataset = "test"\nkey = "id"\n{declaration}\n[columns]\n{columns}'
 
 

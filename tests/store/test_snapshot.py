@@ -39,7 +39,7 @@ FILTERS = [
     f"age > 30 AND (zip3 IS NULL OR zip3 IN ({', '.join(map(str, range(1, 999, 2)))}))",
     "has_code(diagnoses, 'E11*', 'I10') AND age > 40 AND sex = 'female'",
     "NOT has_code(diagnoses, '*') OR (has_code(medications, 'A*') AND NOT smoker)",
-    "NOT has_code(diagnoses, 'absent', 'E1--*')",
+    "NOT has_code(diagnoses, 'U99.99', 'U1*')",
 ]
 CASES = {"cases": ["age < 18", "has_code(diagnoses, 'I*')", "bmi > 30", "smoker IS NULL"]}
 SHAPES = [

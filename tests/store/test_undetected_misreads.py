@@ -6,9 +6,7 @@ from statistics import NormalDist
 
 import pytest
 
-from stickystats.query.code_patterns import classify_patterns
-from stickystats.query.errors import InvalidRequest
-from stickystats.query.schema import Column, parse_schema
+from stickystats.query.schema import parse_schema
 from stickystats.store.ingest.draft.schema import draft_schema
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import create_schema, read_values, write_csv
@@ -60,8 +58,3 @@ def test_draft_declares_a_skewed_column_whose_values_fit_the_width_limit(tmp_pat
     costs = [math.exp(NormalDist(13, 1.2).inv_cdf((index + 0.5) / 2000)) for index in range(2000)]
     draft = draft_column(tmp_path, (f"{cost:.2f}" for cost in costs))  # Up to 29 million.
     assert [column.name for column in parse_schema(draft.text).columns] == ["age", "x"]
-
-
-def test_suggestion_for_an_icd_9_external_cause_has_the_point_after_four_characters():
-    with pytest.raises(InvalidRequest, match=r"'E950\.0'"):
-        classify_patterns(Column("diagnoses", "codes"), ["E9500"], ["E9500"], checks_spelling=True)

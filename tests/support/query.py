@@ -1,11 +1,14 @@
 """Shortcuts for canonicalizing statistics on the demo schema."""
 
+import re
+
 from stickystats.cluster.synthetic import SCHEMA_PATH
-from stickystats.query.schema import load_schema
+from stickystats.query.schema import parse_schema
 from stickystats.query.statistic_codec import encode_statistic
 from tests.support.strategies import canonicalize_statistic
 
-PATIENTS = load_schema(SCHEMA_PATH)
+# Any text is a code, so that tests can generate them freely.
+PATIENTS = parse_schema(re.sub('system = ".*"', 'pattern = ".+"', SCHEMA_PATH.read_text()))
 
 
 def build_statistic(schema=PATIENTS, **fields):

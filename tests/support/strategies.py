@@ -124,9 +124,8 @@ def statistics(schema):
 @st.composite
 def _column_fields(draw, column_type):
     if column_type == "codes":
-        return draw(
-            st.sets(st.sampled_from(['ignore_characters = "."', "ignore_case = true"])).map(sorted)
-        )
+        options = st.sampled_from(['ignore_characters = "."', "ignore_case = true"])
+        return ['pattern = ".+"', *sorted(draw(st.sets(options)))]
     fields = ["nullable = true"] if draw(st.booleans()) else []
     if column_type == "category":
         values = draw(st.lists(st.sampled_from(CATEGORY_VALUES), min_size=1, unique=True))

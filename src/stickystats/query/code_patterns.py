@@ -4,141 +4,83 @@ import re
 from collections.abc import Sequence
 
 from stickystats.query.codes import (
-    CATEGORY_NOTATION,
     CODE_RANGE,
+    DECLARATION_ADVICE,
     FLOAT_SPELLING,
     PLACEHOLDER_CODE,
     RANGE_SEPARATOR,
-    UNDOTTED_PATTERN,
-    describe_code_error,
-    describe_notation,
+    CodeError,
+    apply_ignore_options,
+    find_code_error,
+    find_notation_error,
+    find_official_spelling,
+    get_plain_code_matcher,
     is_null_token,
-    is_valid_prefix,
-    list_dotted_spellings,
-    list_other_spellings,
-    list_point_insertions,
+    is_pattern_prefix,
+    list_systems,
+    normalize_code,
 )
-from stickystats.query.errors import InvalidRequest, UnmatchableCode, quote_input
+from stickystats.query.errors import InvalidRequest, UnmatchableCode, check_limit, quote_input
+from stickystats.query.limits import MAX_CODE_LENGTH
 from stickystats.query.predicate import format_column_name
-from stickystats.query.schema import Column, normalize_code
+from stickystats.query.schema import Column
 
 _MAX_SUGGESTED_PATTERNS = 20
-# Such as E11.9, A10B* and 201826: only the column's spelling can make one invalid.
-_PLAIN_PATTERN = re.compile(r"([A-Z][0-9]{2}[A-Z0-9]*+(?:\.[0-9][A-Z0-9]*+)?|[0-9]++)(\*?)")
 _PATTERN_PART = re.compile(r"""[^\s,;|'"\[\]{}()^$]+""")
 _FOREIGN_WILDCARD = re.compile(r"(?:\.\*|[%?*_]+)\Z")  # Of SQL, shells and regular expressions.
 
 
-def classify_patterns(
-    column: Column, patterns: Sequence[str], normalized: Sequence[str], checks_spelling: bool
+def parse_code_patterns(
+    column: Column, patterns: Sequence[str], validates_codes: bool = True
 ) -> tuple[list[str], list[str]]:
-    """Return the exact codes and the prefixes. Raises InvalidRequest."""
-    codes, prefixes = [], []
-    texts = set(normalized)
-    for pattern, text in zip(patterns, normalized, strict=True):
+    """Return the normalized exact codes, and the prefixes. Raises InvalidRequest.
+
+    Without `validates_codes`, a pattern that can match no code gets its canonical form too.
+    """
+    codes: list[str] = []
+    prefixes: list[str] = []
+    match_plain_code = get_plain_code_matcher(column)
+    for pattern in patterns:
+        if match_plain_code(pattern):
+            codes.append(pattern)
+            continue
+        text = apply_ignore_options(column, pattern)
+        check_limit("a code pattern's length", len(text), MAX_CODE_LENGTH)
         if not text:
             raise InvalidRequest(
                 f"code pattern {quote_input(pattern)} is empty; use '*' to match any code"
             )
-        needs_check = checks_spelling or "*" in text[:-1]
-        error = _describe_pattern_error(column, pattern) if needs_check else None
-        if error:
+        if (validates_codes or "*" in text[:-1]) and (
+            error := _find_pattern_error(column, pattern)
+        ):
+            advice = _suggest_patterns(column, pattern.strip()[:MAX_CODE_LENGTH])
             raise UnmatchableCode(
-                f"code {quote_input(pattern)} {error}, so it can match no code of column "
-                f"{column.name!r}{_describe_exception(column, pattern.strip(), text)}; "
-                + _suggest_patterns(column, pattern.strip())
+                f"code {quote_input(pattern)} {error.kind}, so it is invalid for column "
+                f"{column.name!r}; {advice}"
             )
-        if checks_spelling and (spellings := _list_other_spellings(column, text)):
-            _check_listed_spellings(column, pattern.strip(), spellings, texts)
-        if text[-1] == "*":
-            prefixes.append(text[:-1])
-        else:
-            codes.append(text)
+        stem, star, _ = text.partition("*")
+        if column.system and column.normalize:
+            stem = normalize_code(column, pattern.partition("*")[0], is_prefix=bool(star))
+        (prefixes if star else codes).append(stem)
     return codes, prefixes
 
 
-def find_ambiguous_pattern(column: Column, patterns: set[str], listed: set[str]) -> str | None:
-    """Return one of `patterns` that `column` may spell in a way that `listed` does not cover."""
-    for pattern in sorted(patterns):
-        spellings = _list_other_spellings(column, pattern)
-        if not spellings and _describe_pattern_error(column, pattern):
-            spellings = list(filter(None, [_find_valid_spelling(column, pattern, is_invalid=True)]))
-        if spellings and not _is_any_listed(spellings, listed):
-            return pattern
-    return None
-
-
-def _is_any_listed(spellings: list[str], listed: set[str]) -> bool:
-    return not all(
-        listed.isdisjoint([text, *(f"{text[:end]}*" for end in range(len(text) + 1))])
-        for text in spellings
+def _find_pattern_error(column: Column, pattern: str) -> CodeError | None:
+    stem, star, rest = apply_ignore_options(column, pattern).partition("*")
+    if rest:
+        return CodeError("has a misplaced * (* is allowed only once, at the end)")
+    if star and not stem:
+        return None
+    if stem[-1:].isspace() and not is_pattern_prefix(column, stem):  # Unlike 'insulin *'.
+        return CodeError("has a space before the *")
+    text = pattern.partition("*")[0].strip()
+    # Normalization must not turn the notation E11.x into the code or prefix E11X.
+    error = (
+        None
+        if text == normalize_code(column, text, bool(star))
+        else find_notation_error(text, bool(star))
     )
-
-
-def _list_other_spellings(column: Column, pattern: str) -> list[str]:
-    stem, star, _ = normalize_code(column, pattern).partition("*")
-    return [it + star for it in list_other_spellings(column, stem, is_prefix=bool(star))]
-
-
-def _check_listed_spellings(
-    column: Column, pattern: str, spellings: list[str], listed: set[str]
-) -> None:
-    """A list with both E119 and E11.9 selects the intended rows, whichever a site has."""
-    if _is_any_listed(spellings, listed):
-        return
-    arguments = ", ".join(map(quote_input, [*spellings, pattern]))
-    stem, star, _ = normalize_code(column, pattern).partition("*")
-    cause = (
-        "at a site that has another spelling, which the column's pattern also declares (if that is "
-        "a code of another system, only separate columns can count them separately)"
-    )
-    if list_dotted_spellings(column, stem, is_prefix=bool(star)):
-        cause = (
-            "if that has ICD with the point, and the schema does not declare the spelling (a "
-            f"pattern without a point, such as {UNDOTTED_PATTERN!r}, does)"
-        )
-    raise UnmatchableCode(
-        f"code {quote_input(pattern)} can match no code of column {column.name!r} {cause}; to "
-        f"match either spelling, write has_code({format_column_name(column.name)}, {arguments})"
-    )
-
-
-def _describe_pattern_error(column: Column, pattern: str) -> str | None:
-    if match := _PLAIN_PATTERN.fullmatch(pattern):
-        return describe_code_error(column, match[1], is_prefix=bool(match[2]))
-    stem, star, rest = pattern.partition("*")
-    if rest and normalize_code(column, rest):
-        return "is invalid (* is allowed only once, at the end)"
-    if star and _has_unmatchable_space(column, normalize_code(column, pattern)[:-1]):
-        return "has a space before the *"
-    stem = stem.strip()
-    if FLOAT_SPELLING.fullmatch(stem):
-        return "is written as a floating-point number"
-    if not star and is_null_token(column, stem):
-        return "marks a missing value"
-    error = describe_code_error(column, stem, is_prefix=bool(star))
-    if error or normalize_code(column, stem) == stem:
-        return error
-    # Normalization would turn E11.x into the valid code E11X.
-    return describe_notation(stem, is_prefix=bool(star))
-
-
-def _has_unmatchable_space(column: Column, prefix: str) -> bool:
-    """Return whether `prefix` ends in whitespace that no code can follow, unlike "insulin "."""
-    if not prefix[-1:].isspace():
-        return False
-    if column.pattern is not None:
-        return not is_valid_prefix(column, prefix)
-    return describe_code_error(column, prefix + "Text") is not None
-
-
-def _describe_exception(column: Column, pattern: str, normalized: str) -> str:
-    """Return a message clause that says how to query `pattern` if it is a real code."""
-    if not _describe_pattern_error(column, normalized):
-        return f" (if it is one code, write {quote_input(normalized)})"
-    if column.pattern is None and describe_code_error(column, pattern.partition("*")[0]):
-        return " (if it is one code, the schema must declare a pattern that allows it)"
-    return ""
+    return error or find_code_error(column, text, is_prefix=bool(star))
 
 
 def _suggest_patterns(column: Column, pattern: str) -> str:
@@ -151,8 +93,9 @@ def _suggest_patterns(column: Column, pattern: str) -> str:
     parts = _expand_range(code_range[0]) if code_range else _PATTERN_PART.findall(pattern)
     spellings = [_find_valid_spelling(column, part) for part in parts]
     if not spellings or None in spellings:
-        return "give each code its own quotes, and append * to match a prefix"
-    spellings += [it for text in spellings for it in _list_other_spellings(column, text or "")]
+        if column.system is None and column.pattern is None:
+            return DECLARATION_ADVICE
+        return "list whole codes, each in its own quotes"
     arguments = list(map(quote_input, spellings))
     if len(arguments) > _MAX_SUGGESTED_PATTERNS:
         arguments[2:-1] = ["..."]
@@ -171,17 +114,20 @@ def _expand_range(text: str) -> list[str]:
     return [f"{stem}{number:0{len(low)}}*" for number in range(int(low), int(high) + 1)]
 
 
-def _find_valid_spelling(column: Column, pattern: str, is_invalid: bool = False) -> str | None:
-    excluded = pattern if is_invalid else None
-    stem = pattern.removesuffix("*")
-    if match := PLACEHOLDER_CODE.fullmatch(stem) or CATEGORY_NOTATION.fullmatch(stem):
+def _find_valid_spelling(column: Column, pattern: str) -> str | None:
+    if match := PLACEHOLDER_CODE.fullmatch(pattern.removesuffix("*")):
         pattern = match[1] + "*"
     elif FLOAT_SPELLING.fullmatch(pattern):
         pattern = re.sub(r"\.0+$", "", pattern)
-    pattern = _FOREIGN_WILDCARD.sub("*", pattern)
-    stem, star, rest = pattern.upper().partition("*")
-    dotted = [it + star + rest for it in list_point_insertions(column, stem)]
-    spellings = [pattern, pattern.replace(".", ""), *dotted]
-    texts = (convert(text) for text in spellings for convert in (str, str.upper, str.lower))
-    candidates = (text for text in dict.fromkeys(texts) if text != excluded)
-    return next((text for text in candidates if not _describe_pattern_error(column, text)), None)
+    stem, star, rest = _FOREIGN_WILDCARD.sub("*", pattern).partition("*")
+    if rest or not stem:
+        return None
+    if spelling := find_official_spelling(column, stem, bool(star)):
+        stem = spelling
+    elif spelling := find_official_spelling(column, stem, is_prefix=True):
+        stem, star = spelling, "*"
+    elif list_systems(column):
+        return None
+    stems = (stem, stem.replace(".", ""), f"{stem[:3]}.{stem[3:]}")
+    texts = (convert(text) + star for text in stems for convert in (str, str.upper, str.lower))
+    return next((text for text in texts if not _find_pattern_error(column, text)), None)

@@ -4,11 +4,10 @@ import operator
 from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple
 
-from stickystats.query import limits
-from stickystats.query.code_patterns import classify_patterns
-from stickystats.query.errors import InvalidRequest, check_limit, quote_input, suggest_name
+from stickystats.query.code_patterns import parse_code_patterns
+from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
 from stickystats.query.predicate import Constant, Predicate, RangeSet, format_column_name
-from stickystats.query.schema import Column, normalize_codes
+from stickystats.query.schema import Column
 from stickystats.query.sets import (
     build_code_set,
     build_range_set,
@@ -97,18 +96,14 @@ def build_null_test(operand: Operand) -> Condition:
 
 
 def build_code_test(
-    column: Column, patterns: Sequence[str], checks_spelling: bool = True
+    column: Column, patterns: Sequence[str], validates_codes: bool = True
 ) -> Condition:
     if column.type != "codes":
         raise InvalidRequest(
             f"has_code needs a codes column, and {column.name!r} has type {column.type}; "
             "use = or IN"
         )
-    normalized = normalize_codes(column, patterns)
-    check_limit("a code pattern's length", max(map(len, normalized)), limits.MAX_CODE_LENGTH)
-    leaf = build_code_set(
-        column.name, *classify_patterns(column, patterns, normalized, checks_spelling)
-    )
+    leaf = build_code_set(column.name, *parse_code_patterns(column, patterns, validates_codes))
     return Condition(leaf, complement_leaf(column, leaf))
 
 

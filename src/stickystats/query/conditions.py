@@ -33,8 +33,8 @@ _STEPS_PER_LIST_VALUE = 4
 class PredicateBuilder:
     """Builds each distinct comparison and outermost term of a request once."""
 
-    def __init__(self, simplifier: Simplifier, checks_spelling: bool = True) -> None:
-        self._checks_spelling = checks_spelling
+    def __init__(self, simplifier: Simplifier, validates_codes: bool = True) -> None:
+        self._validates_codes = validates_codes
         self._simplifier = simplifier
         self._operands: dict[str, Operand] = {}
         self._outermost_terms: dict[Node, Condition] = {}
@@ -72,23 +72,23 @@ class PredicateBuilder:
                 # once per expression, or the steps would no longer bound its simplification.
                 shared = self._outermost_terms.pop(term, None)
                 used_terms[term] = shared or self._build_node(term)
-            alternatives.append(_conjoin_conditions([used_terms[term] for term in terms]))
+            alternatives.append(conjoin_conditions([used_terms[term] for term in terms]))
         self._outermost_terms |= used_terms
-        predicate = _disjoin_conditions(alternatives).when_true
-        _check_depth(predicate)
+        predicate = disjoin_conditions(alternatives).when_true
+        check_depth(predicate)
         return self._simplifier.simplify_predicate(predicate)
 
     def _build_node(self, node: Node) -> Condition:
         operator, simplifier = node[0], self._simplifier
         if operator in ("AND", "OR"):
             conditions = list(map(self._build_node, node[1:]))
-            return (_conjoin_conditions if operator == "AND" else _disjoin_conditions)(conditions)
+            return (conjoin_conditions if operator == "AND" else disjoin_conditions)(conditions)
         if operator == "NOT":
             return self._build_node(node[1]).negate()
         if operator == "IS":
             condition = self._build_node(node[1])
             matches = condition.when_true if node[2] else condition.when_false
-            _check_depth(matches)
+            check_depth(matches)
             return Condition(matches, simplifier.negate_predicate(matches))
         if (entry := self._comparisons.get(node)) is not None:
             simplifier.add_steps(entry[1])
@@ -102,7 +102,7 @@ class PredicateBuilder:
         if operator == "HAS_CODE":
             assert isinstance(subject, Column)
             self._simplifier.add_steps(_STEPS_PER_COMPARISON + len(tokens))
-            return build_code_test(subject, list(map(unquote_token, tokens)), self._checks_spelling)
+            return build_code_test(subject, list(map(unquote_token, tokens)), self._validates_codes)
         if operator == "NULL":
             self._simplifier.add_steps(_STEPS_PER_COMPARISON)
             return build_null_test(subject)
@@ -117,7 +117,7 @@ class PredicateBuilder:
         if isinstance(subject, Column) and len(values) == len(operands):
             self._simplifier.add_steps(_STEPS_PER_LIST_VALUE * len(values))
             return build_membership_test(subject, values)
-        return _disjoin_conditions([self._compare_operands(subject, "=", x) for x in operands])
+        return disjoin_conditions([self._compare_operands(subject, "=", x) for x in operands])
 
     def _compare_operands(self, left: Operand, symbol: str, right: Operand) -> Condition:
         step_count = _STEPS_PER_COMPARISON
@@ -132,7 +132,7 @@ def _list_distinct_terms(operator: str, node: Node) -> list[Node]:
     return list(dict.fromkeys(node[1:])) if node[0] == operator else [node]
 
 
-def _conjoin_conditions(conditions: Sequence[Condition]) -> Condition:
+def conjoin_conditions(conditions: Sequence[Condition]) -> Condition:
     if len(conditions) == 1:
         return conditions[0]
     conjuncts: list[Predicate] = []
@@ -143,13 +143,13 @@ def _conjoin_conditions(conditions: Sequence[Condition]) -> Condition:
     return Condition(And(tuple(conjuncts)), Or(tuple(disjuncts)))
 
 
-def _disjoin_conditions(conditions: Sequence[Condition]) -> Condition:
+def disjoin_conditions(conditions: Sequence[Condition]) -> Condition:
     if len(conditions) == 1:
         return conditions[0]
-    return _conjoin_conditions([condition.negate() for condition in conditions]).negate()
+    return conjoin_conditions([condition.negate() for condition in conditions]).negate()
 
 
-def _check_depth(predicate: Predicate) -> None:
+def check_depth(predicate: Predicate) -> None:
     """Bound the recursion of every later pass, without recursing."""
     depth = 0
     level = [predicate]

@@ -1,11 +1,15 @@
 """The errors that an invalid request raises, and functions that format their messages."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import islice
+from typing import Any, TypeVar
 
 _MAX_QUOTED_LENGTH = 60
 _MAX_LISTED_NAMES = 20
 _MAX_COMPARED_NAMES = 2000
+
+Input = TypeVar("Input")
+Output = TypeVar("Output")
 
 
 class InvalidRequest(ValueError):
@@ -51,3 +55,32 @@ def suggest_name(name: str, valid_names: Iterable[str]) -> str:
         return f"did you mean {by_lower_case[matches[0]]!r}?"
     suffix = ", ..." if len(names) > _MAX_LISTED_NAMES else ""
     return f"expected one of {', '.join(map(repr, names[:_MAX_LISTED_NAMES]))}{suffix}"
+
+
+def prefix_error(location: str, error: InvalidRequest) -> InvalidRequest:
+    return type(error)(f"{location}: {error}")
+
+
+def call_at(location: str, function: Callable[[Input], Output], argument: Input) -> Output:
+    """Return `function(argument)`, and prefix an `InvalidRequest` with `location`."""
+    try:
+        return function(argument)
+    except InvalidRequest as error:
+        raise prefix_error(location, error) from None
+
+
+def read_object(value: object, description: str, field_names: Iterable[str]) -> dict[str, Any]:
+    """Return the fields of a JSON object. A null field counts as absent."""
+    if not isinstance(value, dict):
+        raise InvalidRequest(
+            f"{description} must be a JSON object with fields among {', '.join(field_names)}; "
+            f"got {quote_input(value)}"
+        )
+    for name in value:
+        if name not in field_names:
+            raise InvalidRequest(
+                f"{description} has no field {quote_input(name)}; {suggest_name(name, field_names)}"
+            )
+    if None in value.values():
+        return {name: field for name, field in value.items() if field is not None}
+    return value

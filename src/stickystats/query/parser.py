@@ -37,8 +37,9 @@ from stickystats.query.units import parse_date, parse_number
 #     ("BOOLEAN", subject)   ("HAS_CODE", column, string, ...)
 Node = tuple[Any, ...]
 
+NULL_COMPARISON = "a comparison with NULL is never true; use IS NULL or IS NOT NULL"
 _TRUTH_VALUES = {"TRUE": True, "FALSE": False}
-_HINTS = {
+SYNTAX_HINTS = {
     "'": "this string has no closing quote",
     '"': "this name has no closing quote",
     "&": "use AND",
@@ -46,8 +47,8 @@ _HINTS = {
     "!": "use NOT",
     "=": "equality is a single =",
     "LIKE": "use IN for categories, and has_code(column, 'PREFIX*') for codes",
-    **dict.fromkeys("+-*/%", "arithmetic and comments are not supported"),
 }
+_HINTS = SYNTAX_HINTS | dict.fromkeys("+-*/%", "arithmetic and comments are not supported")
 
 
 class Expression(NamedTuple):
@@ -72,13 +73,54 @@ def _negate_node(node: Node, is_negated: bool) -> Node:
     return negation
 
 
-class _Parser:
-    def __init__(self, text: str, schema: Schema) -> None:
+def read_literal(token: str) -> Value | None:
+    """Return the string, number or truth value that `token` spells, if any."""
+    if is_quoted(token, "'"):
+        return Value("string", unquote_token(token))
+    if NUMBER_START.match(token):
+        return Value("number", parse_number(token))
+    truth_value = _TRUTH_VALUES.get(token.upper())
+    return None if truth_value is None else Value("boolean", truth_value)
+
+
+class TokenCursor:
+    """The base of a parser. `hints` has the advice for each unexpected token."""
+
+    def __init__(self, text: str, hints: dict[str, str]) -> None:
         self._text = text
+        self._hints = hints
         self._tokens = tokenize_where(text)
         self._keywords = list(map(str.upper, self._tokens))
+        self._index = 0
+
+    def _peek_token(self, offset: int = 0) -> str:
+        return self._keywords[self._index + offset]
+
+    def _accept_token(self, token: str) -> bool:
+        is_match = self._keywords[self._index] == token
+        self._index += is_match
+        return is_match
+
+    def _expect_token(self, token: str, description: str) -> None:
+        if not self._accept_token(token):
+            raise self._build_syntax_error(description)
+
+    def _build_syntax_error(self, expected: str) -> InvalidRequest:
+        token = self._tokens[self._index]
+        if token == END:
+            return InvalidRequest(f"expected {expected}, but the expression ends")
+        hint = self._hints.get(token.upper())
+        return InvalidRequest(
+            f"expected {expected}, but found {quote_input(token)} at position "
+            f"{get_token_offset(self._text, self._index) + 1}{f'; {hint}' if hint else ''}"
+        )
+
+
+class _Parser(TokenCursor):
+    def __init__(self, text: str, schema: Schema) -> None:
+        super().__init__(text, _HINTS)
         self._schema = schema
-        self._index = self._pattern_count = 0
+        self._pattern_count = 0
         self._operands: dict[str, Operand] = {}
 
     def parse_expression(self) -> Expression:
@@ -204,14 +246,10 @@ class _Parser:
 
     def _read_operand(self, token: str, subject: Operand | None) -> Operand:
         keyword = token.upper()
-        if is_quoted(token, "'"):
-            return Value("string", unquote_token(token))
-        if NUMBER_START.match(token):
-            return Value("number", parse_number(token))
-        if keyword in _TRUTH_VALUES:
-            return Value("boolean", _TRUTH_VALUES[keyword])
+        if (literal := read_literal(token)) is not None:
+            return literal
         if keyword == "NULL":
-            raise InvalidRequest("a comparison with NULL is never true; use IS NULL or IS NOT NULL")
+            raise InvalidRequest(NULL_COMPARISON)
         if is_quoted(token, '"'):
             return self._get_column(unquote_token(token), subject)
         if keyword in KEYWORDS or not (token[:1].isalpha() or token[:1] == "_"):
@@ -240,25 +278,3 @@ class _Parser:
             expected = "has_code(...) around" if operand.type == "codes" else "a comparison after"
             raise self._build_syntax_error(f"{expected} {name}, which is not a boolean")
         return "BOOLEAN", token
-
-    def _peek_token(self, offset: int = 0) -> str:
-        return self._keywords[self._index + offset]
-
-    def _accept_token(self, token: str) -> bool:
-        is_match = self._keywords[self._index] == token
-        self._index += is_match
-        return is_match
-
-    def _expect_token(self, token: str, description: str) -> None:
-        if not self._accept_token(token):
-            raise self._build_syntax_error(description)
-
-    def _build_syntax_error(self, expected: str) -> InvalidRequest:
-        token = self._tokens[self._index]
-        if token == END:
-            return InvalidRequest(f"expected {expected}, but the expression ends")
-        hint = _HINTS.get(token.upper())
-        return InvalidRequest(
-            f"expected {expected}, but found {quote_input(token)} at position "
-            f"{get_token_offset(self._text, self._index) + 1}{f'; {hint}' if hint else ''}"
-        )

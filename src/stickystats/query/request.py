@@ -1,11 +1,10 @@
 """Decodes a release request, and canonicalizes its statistics against a schema."""
 
-from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
 from functools import partial
 from operator import lt
-from typing import Any, NamedTuple, TypeVar, get_args
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
@@ -15,8 +14,11 @@ from stickystats.query.errors import (
     ExpressionTooLong,
     InvalidRequest,
     TooLarge,
+    call_at,
     check_limit,
+    prefix_error,
     quote_input,
+    read_object,
     suggest_name,
 )
 from stickystats.query.filters import NO_FILTER, FilterEncoder
@@ -64,9 +66,6 @@ _MEASURE_FIELDS = (*_COUNT_FIELDS, "column", "lower", "upper", "expected_count")
 _LOCATIONS = [f"statistics[{index}]" for index in range(MAX_STATISTICS)]
 _DECODER = msgspec.json.Decoder(float_hook=Decimal)
 
-Input = TypeVar("Input")
-Output = TypeVar("Output")
-
 
 class ReleaseRequest(msgspec.Struct, frozen=True, kw_only=True):
     """`statistics` holds the JSON objects as sent, with each number as an int or a Decimal."""
@@ -96,9 +95,7 @@ def decode_request(body: bytes) -> ReleaseRequest:
     """Decode an untrusted body. Raises InvalidRequest, or its subclass TooLarge."""
     check_limit("the request's size in bytes", len(body), MAX_BODY_BYTES)
     try:
-        fields = _read_object(
-            _DECODER.decode(body), "the request", ReleaseRequest.__struct_fields__
-        )
+        fields = read_object(_DECODER.decode(body), "the request", ReleaseRequest.__struct_fields__)
         request = msgspec.convert(fields, ReleaseRequest)
     except RecursionError:
         raise TooLarge("the request's JSON is nested too deeply") from None
@@ -124,42 +121,42 @@ def define_statistics(
     schema: Schema,
     pooling: Pooling | None = None,
     max_step_count: int = MAX_CANONICALIZATION_STEPS,
-    checks_spelling: bool = True,
+    validates_codes: bool = True,
     checks_text_size: bool = True,
 ) -> list[tuple[Statistic, bytes]]:
     """Return each canonical statistic with its definition. Raises InvalidRequest or TooLarge.
 
     Each pass covers the whole request before a costlier one starts, so a request that exceeds a
     limit in its last statistic is refused before any condition is canonicalized. Without
-    `checks_spelling`, a code pattern that can match nobody gets its canonical form too. Without
+    `validates_codes`, a code pattern that can match nobody gets its canonical form too. Without
     `checks_text_size`, so does an expression above MAX_WHERE_BYTES.
     """
     _check_request(request)
     mechanism = pooling.mechanism if pooling and request.output == "pooled" else None
     if mechanism is None and request.output == "pooled":
         raise InvalidRequest("pooled output needs the mechanism of a network snapshot")
-    canonicalizer = _Canonicalizer(schema, pooling, mechanism, max_step_count, checks_spelling)
+    canonicalizer = _Canonicalizer(schema, pooling, mechanism, max_step_count, validates_codes)
     drafts, results = [], []
     cell_count = size_bytes = 0
     for index, fields in enumerate(request.statistics):
-        drafts.append(_call_at(_LOCATIONS[index], canonicalizer.read_draft, fields))
+        drafts.append(call_at(_LOCATIONS[index], canonicalizer.read_draft, fields))
         if checks_text_size:
-            _call_at(_LOCATIONS[index], _check_text_sizes, drafts[-1])
+            call_at(_LOCATIONS[index], _check_text_sizes, drafts[-1])
         cell_count += drafts[-1].statistic.cell_count
         check_limit("the request's cell count", cell_count, MAX_CELLS)
     for index, draft in enumerate(drafts):
-        _call_at(_LOCATIONS[index], canonicalizer.parse_conditions, draft)
+        call_at(_LOCATIONS[index], canonicalizer.parse_conditions, draft)
     for index, draft in enumerate(drafts):
-        _call_at(_LOCATIONS[index], canonicalizer.check_conditions, draft)
+        call_at(_LOCATIONS[index], canonicalizer.check_conditions, draft)
     for index, draft in enumerate(drafts):
-        results.append(_call_at(_LOCATIONS[index], canonicalizer.define_statistic, draft))
+        results.append(call_at(_LOCATIONS[index], canonicalizer.define_statistic, draft))
         size_bytes += len(results[-1].definition)
         check_limit("the canonical form's size in bytes", size_bytes, MAX_REQUEST_DEFINITION_BYTES)
     check_scan_work([result.statistic for result in results], schema)
     for index, result in enumerate(results):
         if result.needs_check:
             # This is the check that sites run, so that none refuses an admitted definition.
-            _call_at(_LOCATIONS[index], decode_statistic, result.definition)
+            call_at(_LOCATIONS[index], decode_statistic, result.definition)
     return [result[:2] for result in results]
 
 
@@ -200,7 +197,7 @@ class _Canonicalizer:
         pooling: Pooling | None,
         mechanism: PooledMechanism | None,
         max_step_count: int,
-        checks_spelling: bool,
+        validates_codes: bool,
     ) -> None:
         self._pooling = pooling
         self._mechanism = mechanism
@@ -211,7 +208,7 @@ class _Canonicalizer:
         self._encoder = FilterEncoder(self._simplifier)
         self._expressions_by_text: dict[str, Expression] = {}
         self._predicates_by_text: dict[str, Predicate] = {}
-        self._builder = PredicateBuilder(self._simplifier, checks_spelling)
+        self._builder = PredicateBuilder(self._simplifier, validates_codes)
         self._checker = self._builder.create_checker(Simplifier(schema, max_step_count))
         self._checked_texts: set[str] = set()
 
@@ -221,7 +218,7 @@ class _Canonicalizer:
             problem = "`kind` is missing" if kind is None else f"unknown kind {quote_input(kind)}"
             raise InvalidRequest(f"{problem}; {suggest_name(quote_input(kind), _KINDS)}")
         has_measure = kind in ("mean", "variance")
-        fields = _read_object(value, f"a {kind}", _MEASURE_FIELDS if has_measure else _COUNT_FIELDS)
+        fields = read_object(value, f"a {kind}", _MEASURE_FIELDS if has_measure else _COUNT_FIELDS)
         cost, margin = _read_accuracy(fields)
         expected_count = read_expected_count(fields)
         measure = self._build_measure(fields) if has_measure else None
@@ -233,19 +230,19 @@ class _Canonicalizer:
             for index, text in enumerate(axis.get("cases") or ()):
                 texts[f"by[{axis_index}]: cases[{index}]"] = text
         for location, text in texts.items():
-            _call_at(location, _check_text, text)
+            call_at(location, _check_text, text)
         return _Draft(statistic, texts, margin, expected_count)
 
     def parse_conditions(self, draft: _Draft) -> None:
         parse_text = partial(parse_where, schema=self._schema)
         for location, text in draft.texts_by_location.items():
             if text not in self._expressions_by_text:
-                self._expressions_by_text[text] = _call_at(location, parse_text, text)
+                self._expressions_by_text[text] = call_at(location, parse_text, text)
 
     def check_conditions(self, draft: _Draft) -> None:
         for location, text in draft.texts_by_location.items():
             if text not in self._checked_texts:
-                _call_at(location, self._checker.check_comparisons, self._expressions_by_text[text])
+                call_at(location, self._checker.check_comparisons, self._expressions_by_text[text])
                 self._checked_texts.add(text)
 
     def define_statistic(self, draft: _Draft) -> _Result:
@@ -259,7 +256,7 @@ class _Canonicalizer:
                 else:
                     cases.append(self._simplifier.name_categories(self._build_predicate(text)))
             except InvalidRequest as error:
-                raise _prefix_error(location, error) from None
+                raise prefix_error(location, error) from None
         node_count = where.node_count
         if cases:
             axes = (*axes[:-1], CasesAxis(tuple(cases)))
@@ -306,7 +303,7 @@ class _Canonicalizer:
         clamp = {"lower": column.minimum, "upper": column.maximum}
         for name in clamp:
             if name in fields:
-                clamp[name] = _call_at(name, convert_value, fields[name])
+                clamp[name] = call_at(name, convert_value, fields[name])
         return Measure(column.name, column.type, column.scale, **clamp)
 
     def _build_axes(self, values: object) -> tuple[Axis, ...]:
@@ -314,13 +311,13 @@ class _Canonicalizer:
             raise InvalidRequest('`by` must be an array of axes, such as [{"column": "NAME"}]')
         if len(values) > MAX_AXES:
             raise InvalidRequest(f"`by` takes up to {MAX_AXES} axes, got {len(values)}")
-        axes = [_call_at(f"by[{i}]", self._build_axis, value) for i, value in enumerate(values)]
+        axes = [call_at(f"by[{i}]", self._build_axis, value) for i, value in enumerate(values)]
         if len(axes) > 1:
             axes.sort(key=lambda axis: (1, "") if isinstance(axis, CasesAxis) else (0, axis.column))
         return tuple(axes)
 
     def _build_axis(self, value: object) -> Axis:
-        fields = _read_object(value, "an axis", ("column", "edges", "cases"))
+        fields = read_object(value, "an axis", ("column", "edges", "cases"))
         if "cases" in fields:
             if len(fields) > 1:
                 raise InvalidRequest("an axis with `cases` takes no `column` or `edges`")
@@ -370,35 +367,6 @@ def _check_text_sizes(draft: _Draft) -> None:
             raise ExpressionTooLong(f"{location}: {error}") from None
 
 
-def _prefix_error(location: str, error: InvalidRequest) -> InvalidRequest:
-    return type(error)(f"{location}: {error}")
-
-
-def _call_at(location: str, function: Callable[[Input], Output], argument: Input) -> Output:
-    """Return `function(argument)`, and prefix an `InvalidRequest` with `location`."""
-    try:
-        return function(argument)
-    except InvalidRequest as error:
-        raise _prefix_error(location, error) from None
-
-
-def _read_object(value: object, description: str, field_names: Iterable[str]) -> dict[str, Any]:
-    """Return the fields of a JSON object. A null field counts as absent."""
-    if not isinstance(value, dict):
-        raise InvalidRequest(
-            f"{description} must be a JSON object with fields among {', '.join(field_names)}; "
-            f"got {quote_input(value)}"
-        )
-    for name in value:
-        if name not in field_names:
-            raise InvalidRequest(
-                f"{description} has no field {quote_input(name)}; {suggest_name(name, field_names)}"
-            )
-    if None in value.values():
-        return {name: field for name, field in value.items() if field is not None}
-    return value
-
-
 def _read_accuracy(fields: dict[str, Any]) -> tuple[Cost, Fraction | None]:
     """Return the cost and no margin, or else a provisional cost and the requested margin."""
     names: list[Any] = [name for name in ("epsilon", "rho", "margin") if name in fields]
@@ -428,7 +396,7 @@ def _build_edges_axis(column: Column, values: object) -> EdgesAxis:
         # x >= edge if and only if x >= ceiling(edge), so rounding up moves no row to another cell.
         edges = [convert_to_units(value, column_type, scale, round_up=True) for value in values]
     except InvalidRequest as error:
-        raise _prefix_error("edges", error) from None
+        raise prefix_error("edges", error) from None
     if not all(is_ascending := list(map(lt, edges, edges[1:]))):
         index = is_ascending.index(False)
         raise InvalidRequest(

@@ -1,7 +1,7 @@
 """A dataset's schema: its columns and their declared domains, in TOML and JSON."""
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from decimal import Decimal
 from functools import cached_property, lru_cache
 from pathlib import Path
@@ -10,6 +10,7 @@ from unicodedata import ucd_3_2_0
 
 import msgspec
 
+from stickystats.query.code_systems import CODE_SYSTEMS
 from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
 from stickystats.query.units import MAX_SCALE, ColumnType, convert_to_units, format_units
 
@@ -39,13 +40,16 @@ _REQUIRED_FIELDS: dict[str, tuple[str, ...]] = {
     "boolean": (),
     "category": ("values",),
     "codes": (),
+    "code": (),
 }
+_CODE_FIELDS = ("ignore_characters", "ignore_case", "pattern", "system", "normalize")
 _OPTIONAL_FIELDS = {
     "integer": ("rare_outliers",),
     "decimal": ("rare_outliers",),
     "date": ("rare_outliers",),
     "category": ("rare_value",),
-    "codes": ("ignore_characters", "ignore_case", "pattern"),
+    "codes": _CODE_FIELDS,
+    "code": (*_CODE_FIELDS, "domain"),
 }
 
 
@@ -68,6 +72,10 @@ class Column(msgspec.Struct, frozen=True, dict=True):
     pattern: str | None = None
     rare_value: str | None = None  # The one of `values` that rare undeclared values load as.
     rare_outliers: Literal["null"] | None = None  # What a few values outside the bounds load as.
+    system: str | None = None  # A key of CODE_SYSTEMS.
+    # If false, `system` only validates. Stored codes and draw identities then keep their spelling.
+    normalize: bool = True
+    domain: str | None = None  # Of a `code` column: its domain in the vocabulary, such as Drug.
 
     @cached_property
     def value_indexes(self) -> dict[str, int]:
@@ -113,24 +121,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         raise InvalidRequest(f"unknown column {quote_input(name)}; {suggestion}")
 
 
-def normalize_code(column: Column, text: str) -> str:
-    """Apply ignore_case (to upper case) and ignore_characters, and strip outer whitespace."""
-    ignored = column.ignore_characters
-    if column.ignore_case:
-        text, ignored = text.upper(), ignored.upper()
-    for character in ignored:
-        text = text.replace(character, "")
-    return text.strip()
-
-
-def normalize_codes(column: Column, texts: Iterable[str]) -> list[str]:
-    """Apply `normalize_code` to each of `texts`."""
-    if column.ignore_case or column.ignore_characters:
-        return [normalize_code(column, text) for text in texts]
-    return list(map(str.strip, texts))
-
-
-def is_valid_code(column: Column, code: str) -> bool:
+def matches_pattern(column: Column, code: str) -> bool:
     """Return whether the whole of a normalized code matches the column's pattern, if it has one."""
     return column.pattern is None or column._match_pattern(code.encode()) is not None
 
@@ -147,6 +138,9 @@ class _ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
     pattern: str | None = None
     rare_value: str | None = None
     rare_outliers: Literal["null"] | None = None
+    system: str | None = None
+    normalize: bool | None = None
+    domain: str | None = None
 
 
 class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -164,10 +158,17 @@ def parse_schema(toml_text: str) -> Schema:
     schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal), is_encoded=False)
     for column in schema.columns:
         try:
-            is_valid_code(column, "")  # Compiles the pattern.
+            matches_pattern(column, "")  # Compiles the pattern.
         except InvalidSchema as error:
             raise InvalidSchema(f"invalid schema: column {column.name!r}: {error}") from None
     return schema
+
+
+def parse_column(name: str, fields: Mapping[str, Any]) -> Column:
+    """Parse one declaration of any type, as TOML decodes it. Raises ValueError."""
+    column = _build_column(name, msgspec.convert(fields, _ColumnFields))
+    matches_pattern(column, "")  # Compiles the pattern.
+    return column
 
 
 def load_schema(path: Path | str) -> Schema:
@@ -194,7 +195,7 @@ decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 
 
 def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:
-    """Raise InvalidSchema unless `new` only adds columns, category values and patterns.
+    """Raise InvalidSchema unless `new` only adds columns, category values and code validation.
 
     With `allows_reordering`, new values and alternatives need not follow the old ones.
     """
@@ -217,12 +218,14 @@ def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = F
             del new_fields.values[len(column.values) :]
         if column.pattern is None or (new_fields.pattern or "").startswith(column.pattern + "|"):
             new_fields.pattern = column.pattern  # No canonical form depends on the pattern.
+        if not any(item.system and item.normalize for item in (column, new_columns[column.name])):
+            new_fields.system, new_fields.normalize = old_fields.system, old_fields.normalize
         for field in _ColumnFields.__struct_fields__:
             if getattr(old_fields, field) != getattr(new_fields, field):
                 raise InvalidSchema(
                     f"column {column.name!r}: {field} cannot change; a new schema version may "
-                    "only add columns and append category values, a first pattern, or "
-                    "alternatives to a pattern"
+                    "only add columns and append category values, a code system, a first "
+                    "pattern, or alternatives to a pattern"
                 )
 
 
@@ -270,6 +273,8 @@ def _build_schema(fields: _SchemaFields, is_encoded: bool) -> Schema:
             columns[folded_name] = _build_column(
                 name, msgspec.convert(column_fields, _ColumnFields)
             )
+            if columns[folded_name].type == "code":
+                raise ValueError('under [columns], use type "codes", also for one code per row')
         except (ValueError, msgspec.MsgspecError) as error:
             raise ValueError(f"column {name!r}: {error}") from None
     if not 1 <= fields.max_row_codes <= MAX_ROW_CODES:
@@ -296,18 +301,8 @@ def _build_column(name: str, fields: _ColumnFields) -> Column:
             values=values,
             rare_value=fields.rare_value,
         )
-    if column_type == "codes":
-        ignored = fields.ignore_characters or ""
-        if "*" in ignored or "|" in ignored or len(ignored) > 32:
-            raise ValueError("ignore_characters must be at most 32 characters, without * and |")
-        # Null means no codes, so `nullable` has no effect.
-        return Column(
-            name,
-            "codes",
-            ignore_characters=ignored,
-            ignore_case=bool(fields.ignore_case),
-            pattern=fields.pattern,
-        )
+    if column_type in ("codes", "code"):
+        return _build_code_column(name, column_type, fields)
     scale = fields.scale or 0
     if not 0 <= scale <= MAX_SCALE:
         raise ValueError(f"scale must be 0 to {MAX_SCALE}, got {scale}")
@@ -319,6 +314,30 @@ def _build_column(name: str, fields: _ColumnFields) -> Column:
         raise ValueError('rare_outliers = "null" requires nullable = true')
     return Column(
         name, column_type, nullable, minimum, maximum, scale, rare_outliers=fields.rare_outliers
+    )
+
+
+def _build_code_column(name: str, column_type: ColumnType, fields: _ColumnFields) -> Column:
+    ignored = fields.ignore_characters or ""
+    if "*" in ignored or "|" in ignored or len(ignored) > 32:
+        raise ValueError("ignore_characters must be at most 32 characters, without * and |")
+    if fields.system is not None and fields.system not in CODE_SYSTEMS:
+        raise ValueError(
+            f"unknown system {quote_input(fields.system)}; expected one of "
+            f"{', '.join(CODE_SYSTEMS)}, or for other codes a pattern"
+        )
+    if fields.system is None and fields.normalize is not None:
+        raise ValueError("the field 'normalize' requires the field 'system'")
+    return Column(
+        name,
+        column_type,
+        nullable=column_type == "code" and bool(fields.nullable),  # In `codes`, null means none.
+        ignore_characters=ignored,
+        ignore_case=bool(fields.ignore_case),
+        pattern=fields.pattern,
+        system=fields.system,
+        normalize=fields.normalize is not False,
+        domain=fields.domain,
     )
 
 
@@ -364,6 +383,9 @@ def _get_column_fields(column: Column) -> _ColumnFields:
         pattern=column.pattern,
         rare_value=column.rare_value,
         rare_outliers=column.rare_outliers,
+        system=column.system,
+        domain=column.domain,
+        normalize=None if column.normalize else False,
     )
     if "min" in _REQUIRED_FIELDS[column.type]:
         texts = [

@@ -11,7 +11,7 @@ from typing import Literal
 
 from stickystats.query.errors import InvalidRequest, quote_input
 
-ColumnType = Literal["integer", "decimal", "date", "boolean", "category", "codes"]
+ColumnType = Literal["integer", "decimal", "date", "boolean", "category", "codes", "code"]
 
 MAX_SCALE = 12
 # Bounds, edges and clamps fit an int64, and so does the difference of any two.

@@ -107,7 +107,7 @@ def _define_request(
         pairs, spelling_error = define_pairs(), ""
     except UnmatchableCode as error:
         try:
-            pairs, spelling_error = define_pairs(checks_spelling=False), str(error)
+            pairs, spelling_error = define_pairs(validates_codes=False), str(error)
         except InvalidRequest as other_error:
             # Under the full limit, the request may turn out to repeat an admitted release.
             if isinstance(other_error, TooLarge) and max_step_count < MAX_CANONICALIZATION_STEPS:

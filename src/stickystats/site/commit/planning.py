@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
 from stickystats.site.commit.checks import CheckRunner, ValidationPostponed
-from stickystats.site.commit.code_spelling import check_code_spelling
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.requests import RequestValidator, get_validator
 from stickystats.site.commit.sealing import ReplySealer
@@ -130,13 +129,6 @@ class PreparePlanner:
             entry = self._find_lost_vote(dataset, entry, request.vote_signatures) or entry
         # Checked again when the entry is applied. Here it only saves a scan.
         refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
-        if refusal is None and added_cost and not entry.signed_attempt:
-            unpaid = [
-                statistic
-                for draw, statistic in zip(entry.draws, statistics, strict=True)
-                if (record := saved[draw.draw_id][1]) is None or record.state == "refunded"
-            ]
-            refusal = check_code_spelling(self._checks, dataset, entry.snapshot, request, unpaid)
         if refusal is not None:
             return replace(entry, refusal=refusal)
         fingerprint = snapshot.fingerprint

@@ -122,14 +122,13 @@ def build_table(
     provisional_ids: dict[str, dict[str, int]] = {
         column.name: {} for column in schema.columns if column.type == "codes"
     }
-    dotted_texts: dict[str, set[str]] = {name: set() for name in provisional_ids}
     runs: list[Run] = []
     problems = ProblemLog()
     row_count = 0
     on_progress(Progress("read", 0, total))
     for result in map_in_order(
         lambda item: _normalize_batch(item[1], schema, key, work_directory / f"{item[0]}.arrow"),
-        enumerate(_iterate_tasks(schema, sources, options, problems, dotted_texts)),
+        enumerate(_iterate_tasks(schema, sources, options, problems)),
         options.threads,
     ):
         problems.add_problems(result.problems)
@@ -166,8 +165,6 @@ def build_table(
         rare_counts,
         problems,
     )
-    if options.rebinding_markers is None:
-        problems.add_problems(_find_spelling_problems(table, options, dotted_texts))
     if options.limits_row_codes:
         problems.add_problems(_find_unique_code_problems(table))
     return table
@@ -217,17 +214,6 @@ def _accept_rare_categories(schema: Schema, problems: ProblemLog) -> dict[str, i
                 "declare it, recode it, or if it marks a missing value, pass --null"
             )
     return rare_counts
-
-
-def _find_spelling_problems(
-    table: NormalizedTable, options: LoadOptions, dotted_texts: dict[str, set[str]]
-) -> Iterator[Problem]:
-    exact_names = set(map(str.lower, options.exact_spelling_columns))
-    for name, vocabulary in table.vocabularies.items():
-        if name.lower() not in exact_names:
-            column = table.schema.get_column(name)
-            yield from codes.find_spelling_problems(vocabulary, column)
-            yield from codes.find_float_problems(dotted_texts[name], column)
 
 
 def _find_unique_code_problems(table: NormalizedTable) -> Iterator[Problem]:
@@ -284,7 +270,6 @@ def _iterate_tasks(
     sources: Sequence[Source],
     options: LoadOptions,
     problems: ProblemLog,
-    dotted_texts: dict[str, set[str]],
 ) -> Iterator[_Task]:
     cache_size = options.memory_limit_bytes // 8 // BYTES_PER_CACHED_VALUE // len(schema.columns)
     for source in sources:
@@ -294,9 +279,7 @@ def _iterate_tasks(
             headers = {it: names[it.name] for it in schema.columns if it.name in names}
             for column, conventions in infer_conventions(source, headers, schema, options).items():
                 normalizers[column.name] = (
-                    CodesNormalizer(
-                        column, conventions, options, cache_size, dotted_texts[column.name]
-                    )
+                    CodesNormalizer(column, conventions, options, cache_size)
                     if column.type == "codes"
                     else ScalarNormalizer(
                         column, conventions, options.invalid == "null", cache_size

@@ -16,9 +16,10 @@ from decimal import Decimal
 from itertools import accumulate
 from typing import TypeVar
 
-from stickystats.query.schema import MAX_VALUE_LENGTH, Column
+from stickystats.query.code_systems import CODE_SYSTEMS, propose_systems
+from stickystats.query.schema import MAX_VALUE_LENGTH
 from stickystats.query.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
-from stickystats.store.ingest import codes, spelling, values
+from stickystats.store.ingest import spelling, values
 from stickystats.store.ingest.spelling import ParseError
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
 from stickystats.store.options import LoadOptions
@@ -30,7 +31,6 @@ MAX_STRAY_WORD_SHARE = 0.05  # Of distinct values. With more, the column may be 
 RARE_VALUE = "(rare)"
 
 _NULLABLE_FIELD = "nullable = true"
-_ICD_10_CODE = re.compile(r"[A-Za-z]\d[\dA-Za-z](\.?[\dA-Za-z]{1,4})?")
 
 Value = TypeVar("Value", Decimal, int)
 
@@ -43,19 +43,18 @@ def quote_string(text: str) -> str:
     return json.dumps(text, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
-def declare_codes(vocabulary: Collection[str], column_name: str = "") -> str:
-    ignored, ignore_case = codes.get_normalization(codes.find_spelling_variants(vocabulary))
-    # Hospitals and analysts write ICD both with and without the point.
-    is_icd_10 = 2 * sum(map(bool, map(_ICD_10_CODE.fullmatch, vocabulary))) > len(vocabulary)
-    ignore_case |= any(map(_ICD_10_CODE.fullmatch, vocabulary))
-    if is_icd_10 or codes.find_ambiguous_codes(vocabulary, Column(column_name, "codes")):
-        ignored = "".join(sorted({".", *ignored}))
-    fields = ['type = "codes"']
-    dotted = {code.upper() for code in vocabulary if "." in code}
-    if len({code.replace(".", "") for code in dotted}) < len(dotted):
-        ignored = ignored.replace(".", "")  # It distinguishes 25.00 from 250.0.
-        fields.append('pattern = "[0-9A-Z.]+"')
-    return _format_fields([*fields, *codes.format_normalization(ignored, ignore_case)])
+def declare_codes(vocabulary: Collection[str], column_type: str = "codes") -> str:
+    """Declare the only system that fits `vocabulary`, or else a pattern, with a comment."""
+    fields = [f'type = "{column_type}"'] + [_NULLABLE_FIELD] * (column_type == "code")
+    systems = list(map(quote_string, propose_systems(vocabulary)))
+    if len(systems) == 1:
+        return _format_fields([*fields, f"system = {systems[0]}"])
+    punctuation = "".join(mark for mark in "._/-" if any(mark in code for code in vocabulary))
+    pattern = f"[0-9A-Z{punctuation}]+" + "|[A-Z -]+" * any(" " in code for code in vocabulary)
+    declaration = _format_fields([*fields, f'pattern = "{pattern}"', "ignore_case = true"])
+    if systems:
+        return f"{declaration}  # Replace the pattern by system = {' or '.join(systems)}."
+    return f"{declaration}  # No single code system fits. Give each system its own column."
 
 
 def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions) -> str:
@@ -75,7 +74,7 @@ def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions
         return _format_fields([_declare_date(counts, options), _NULLABLE_FIELD])
     elif all(map(spelling.parse_number, counts)):
         return _format_fields([_declare_number(counts, options), _NULLABLE_FIELD])
-    elif all(map(_ICD_10_CODE.fullmatch, counts)) and any("." in text for text in counts):
+    elif all(map(CODE_SYSTEMS["icd10"].normalize, counts)) and any("." in text for text in counts):
         return declare_codes(counts)
     else:
         fields = _declare_category(counts)

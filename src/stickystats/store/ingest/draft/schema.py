@@ -374,7 +374,7 @@ def _declare_column(name: str, profile: _Profile, options: LoadOptions) -> str:
             }
         )
         if profile.is_codes:
-            return f"{label} = {declarations.declare_codes(counts, name)}"
+            return f"{label} = {declarations.declare_codes(counts)}"
         is_nullable = len(counts) < len(profile.counts)
         return f"{label} = {declarations.declare_scalar(counts, is_nullable, options)}"
     except NoDeclaration as reason:
