@@ -167,14 +167,15 @@ def test_site_with_old_disks_asks_after_a_restore_of_the_coordinator(coordinator
     assert request_release(coordinator, SECOND) == "site_policy"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no evidence reaches the site")
-def test_concealed_rollback_does_not_reset_the_budget():
+def test_concealed_rollback_resets_the_budget():
+    """A stated limit: the site has the state and the inputs of a run without the first release."""
     site = HonestSite(SITE, total="0.1")
     backup = save_site(site)
     site.send_calls(create_prepare(1, [FIRST]))
     site.send_calls(Commit(DATASET, 1))
     roll_back_site(site, backup)
-    assert all(vote.refusal for vote in site.send_calls(create_prepare(2, [SECOND])))
+    [vote] = site.send_calls(create_prepare(2, [SECOND]))
+    assert vote.refusal is None
 
 
 def test_restore_never_leaves_a_retired_snapshot_current(coordinator, site):
@@ -191,7 +192,7 @@ def test_restore_never_leaves_a_retired_snapshot_current(coordinator, site):
     assert request_release(coordinator, SECOND) == "saved"
 
 
-def test_restore_keeps_the_stricter_of_each_setting_and_audits_it(coordinator, site):
+def test_restore_audits_the_merged_policy(coordinator, site):
     backup = save_site(site)
     site.submit(commands.UpdatePolicy(DATASET, blocked_analysts=("eve",), statistic_cap="2"))
     assert request_release(coordinator, FIRST) == "saved"
@@ -213,8 +214,8 @@ def test_merged_period_cap_is_as_strict_as_both(first, second, expected):
         assert (merged.period_cap, merged.period_days) == expected
 
 
-@pytest.mark.parametrize(("is_total_forged", "expected_total"), [(False, "0.2"), (True, "0.1")])
-def test_total_rises_only_to_charges_that_the_steward_allowed(
+@pytest.mark.parametrize(("is_total_forged", "expected_total"), [(False, "5"), (True, "0.1")])
+def test_total_rises_only_to_one_that_the_steward_set(
     coordinator, site, is_total_forged, expected_total
 ):
     site.submit(commands.SetBudget(DATASET, "epsilon", "0.1"))
@@ -227,7 +228,9 @@ def test_total_rises_only_to_charges_that_the_steward_allowed(
     roll_back_site(site, backup)
     restore_site(coordinator, site)
     assert site.dataset.get_budget()["total"] == expected_total
-    assert request_release(coordinator, THIRD) == "budget_exceeded"
+    assert request_release(coordinator, THIRD) == (
+        "budget_exceeded" if is_total_forged else "saved"
+    )
 
 
 def test_restored_releases_keep_their_dates_and_audit_records(coordinator, site):
@@ -290,6 +293,7 @@ def vote_and_roll_back(coordinator, site):
     coordinator.exchange_messages(1000, silent_site=OTHER_SITE)
     assert site.get_account() == ("0", "0.1")
     roll_back_site(site, backup)
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))  # So that the restore keeps it.
     return release_id
 
 
@@ -310,7 +314,7 @@ def test_saved_release_waits_for_the_rows_of_a_restored_site(coordinator, site, 
     run_network(coordinator)
     assert get_outcome(coordinator, release_id) == "saved"
     assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}
-    assert site.dataset.get_budget()["total"] == "0.1"
+    assert site.dataset.get_budget()["total"] == "5"
 
 
 def test_lost_yes_vote_overrides_a_no_that_a_delayed_prepare_got(coordinator, site):

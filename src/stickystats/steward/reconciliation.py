@@ -59,7 +59,7 @@ class Comparison:
         self._database = database
         self._catalogue_cursor = 0
         self.agreed_count = 0
-        self.rosters: dict[bytes, Roster] = {}  # Of the catalogue's entries, by id.
+        self.rosters: dict[bytes, Roster] = {}  # Of pooled settings and catalogue entries, by id.
         self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
         self._read_views()
         database.execute(
@@ -142,6 +142,7 @@ class Comparison:
     def _read_views(self) -> None:
         self.remote: HistoryPage = self._client.call_leader(ReadHistory("view"))
         self.local: LocalState = self._client.call_leader(GetLocalState(self.remote.position))
+        self.rosters |= {get_roster_id(roster): roster for roster in self.remote.rosters}
 
     def _find_view(self, dataset: str) -> DatasetView | None:
         if dataset in self.local.views:

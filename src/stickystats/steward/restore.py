@@ -15,6 +15,7 @@ from stickystats.protocol.messages import (
     SiteEvent,
     encode,
 )
+from stickystats.protocol.policy import get_policy_fields
 from stickystats.protocol.roster import get_roster_id
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.identity import get_draw_id, get_statistic_id, list_drawn_ids
@@ -24,8 +25,8 @@ from stickystats.site.server.builds import UNKNOWN_BUILDS
 from stickystats.site.server.history_server import GetLocalState, ReadHistory
 from stickystats.site.state import commands
 from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
-from stickystats.site.state.policy_update import merge_policies
-from stickystats.site.state.restore import merge_snapshots, sort_views
+from stickystats.site.state.restore import group_views, merge_snapshots
+from stickystats.site.state.settings import merge_settings
 from stickystats.steward.audit_report import iterate_events
 from stickystats.steward.builds import record_build
 from stickystats.steward.client import StewardClient
@@ -157,17 +158,15 @@ class RestorePlan:
             if offer.rosters or name in used_names
         }
         self._unconfirmed_views: list[tuple[str, DatasetView]] = []
-        self._local_views = dict(comparison.local.views)
         self.changes: list[str] = []
         # A higher sequence at the coordinator may be on another chain, which lacks these events.
         self._plan_unconfirmed_views(lost_events)
         views = {} if self._position is None else self._views
         for name in views:
             self.changes += [f"{name}: {line}" for line in self._plan_approvals(name)]
-        for name, view in sort_views([*self._unconfirmed_views, *views.items()]):
-            lines = [f"{name}: {line}" for line in self._describe_view(name, view)]
-            self.changes += [line for line in lines if line not in self.changes]
-            self._local_views[name] = _merge_view(self._local_views.get(name, view), view)
+        for name, lost_views in group_views([*self._unconfirmed_views, *views.items()]).items():
+            lines = dict.fromkeys(self._plan_views(name, lost_views))
+            self.changes += [f"{name}: {line}" for line in lines]
         if self._position is not None:
             self._describe_draws("open", "reserve", "unfinished")
         self._describe_draws("coordinator", "charge", "finished")
@@ -279,18 +278,20 @@ class RestorePlan:
             sites = ", ".join(roster.site_names)
             yield f"approve roster {get_roster_id(roster).hex()} of {sites}"
 
-    def _describe_view(self, name: str, remote: DatasetView) -> Iterator[str]:
-        empty = DatasetView(remote.lineage, remote.total, Policy(), (), None, {})
-        local = self._local_views.get(name, empty)
-        if parse_amount(remote.total) < parse_amount(local.total):
-            yield f"lower the total from {local.total} to {remote.total}"
-        elif parse_amount(remote.total) > parse_amount(local.total):
-            yield (
-                f"keep the total at {local.total}, or at what is spent if that is more; it was "
-                f"{remote.total} before the rollback, and only `site budget --set` raises it"
-            )
-        yield from _describe_policy(local.policy, remote.policy)
-        yield from _describe_snapshots(local, remote)
+    def _plan_views(self, name: str, lost_views: list[DatasetView]) -> Iterator[str]:
+        latest = self._views.get(name, lost_views[0])
+        empty = DatasetView(latest.lineage, latest.total, Policy(), (), None, {})
+        local = self._comparison.local.views.get(name, empty)
+        if name in self._comparison.local.unaccounted_datasets:
+            lost_views = [replace(view, settings_signature=b"") for view in lost_views]
+        merged = merge_settings(local, lost_views)
+        # The signed policy names this roster by its digest, so the steward has approved it.
+        if roster := self._comparison.rosters.get(merged.policy.pooled_roster_id or b""):
+            self._approvals.append(commands.RestoreReleases((), (roster,)))
+        yield from _describe_settings(local, merged, latest)
+        for view in lost_views:
+            yield from _describe_snapshots(local, view)
+            local = _merge_view(local, view)
 
 
 def _merge_view(local: DatasetView, lost: DatasetView) -> DatasetView:
@@ -298,8 +299,6 @@ def _merge_view(local: DatasetView, lost: DatasetView) -> DatasetView:
     merged = merge_snapshots(local, lost)
     return replace(
         local,
-        total=min(local.total, lost.total, key=parse_amount),
-        policy=merge_policies(local.policy, lost.policy),
         current_snapshot=merged.current_snapshot,
         snapshots={
             name: replace(snapshot, is_retired=name in merged.retired_snapshots)
@@ -310,19 +309,15 @@ def _merge_view(local: DatasetView, lost: DatasetView) -> DatasetView:
     )
 
 
-def _describe_policy(local: Policy, remote: Policy) -> Iterator[str]:
-    policy = merge_policies(local, remote)
-    if policy.pooled_roster_id != remote.pooled_roster_id:
-        yield "refuse pooled output until `site policy --pooled-max-colluding` is set again"
-    for field in Policy.__struct_fields__:
-        old, new, lost = (getattr(item, field) for item in (local, policy, remote))
-        if old != new:
-            yield f"change the policy's {field} from {old!r} to {new!r}"
-        elif new != lost and not field.startswith("pooled"):
-            yield (
-                f"keep the policy's {field} at {new!r}; it was {lost!r} before the rollback, "
-                "and only `site policy` loosens it"
-            )
+def _describe_settings(*views: DatasetView) -> Iterator[str]:
+    """`views` are the site's before and after the restore, and the coordinator's copy."""
+    old, new, lost = ({"total": view.total} | get_policy_fields(view.policy) for view in views)
+    for field, value in new.items():
+        subject = "the total" if field == "total" else f"the policy's {field}"
+        if value != old[field]:
+            yield f"change {subject} from {old[field]!r} to {value!r}"
+        elif value != lost[field]:
+            yield f"keep {subject} at {value!r}; the coordinator's copy has {lost[field]!r}"
 
 
 def _describe_snapshots(local: DatasetView, remote: DatasetView) -> Iterator[str]:

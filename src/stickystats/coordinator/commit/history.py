@@ -52,11 +52,13 @@ def read_history(
             for name, view in views.items()
             if name in machine.state.datasets and machine.registry.get_view(site, name)
         }
+        pooled_ids = filter(None, (view.policy.pooled_roster_id for view in views.values()))
         return HistoryPage(
             position,
             query.query_id,
             views=views,
             offers=offers,
+            rosters=tuple(filter(None, map(machine.archive.find_roster, pooled_ids))),
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
             superseded_attempts=tuple(
                 number for item in machine.state.requests.values() for number in item.supersedes

@@ -27,6 +27,7 @@ from stickystats.site.state.policy_update import describe_policy, update_policy
 from stickystats.site.state.proofs import Proofs
 from stickystats.site.state.restore import Restoration
 from stickystats.site.state.rosters import ROSTER_PREFIX, read_roster
+from stickystats.site.state.settings import TOTAL_SETTING, list_changed_settings, record_changes
 
 PUBLICATION_ID_BYTES = 8
 OBSOLETE_PUBLICATION = (
@@ -144,6 +145,10 @@ class Administration:
                     check_snapshot_id(snapshot)
                 return self.restoration.account_for_lost_time(dataset, command)
         self._audit.append_steward_event(kind, command.dataset, detail)
+        if isinstance(command, commands.UpdatePolicy):
+            record_changes(self._state, dataset, list_changed_settings(command))
+        elif isinstance(command, commands.SetBudget):
+            record_changes(self._state, dataset, [TOTAL_SETTING])
 
     def unpin_rosters(self, dataset: Dataset, entry: commands.UnpinRosters) -> None:
         retained = {

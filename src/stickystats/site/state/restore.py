@@ -13,8 +13,10 @@ from stickystats.site.state import commands
 from stickystats.site.state.audit import LOST_TIME_KIND, AuditEvent, AuditTrail
 from stickystats.site.state.ledger import REPEATED_RELEASE_MARKER, RESTORED_RELEASE_PREFIX, Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
-from stickystats.site.state.policy_update import describe_policy, merge_policies, restore_policy
+from stickystats.site.state.policy_update import describe_policy, restore_policy
 from stickystats.site.state.proofs import Proofs
+from stickystats.site.state.rosters import find_roster
+from stickystats.site.state.settings import merge_settings
 
 
 class MergedSnapshots(NamedTuple):
@@ -56,6 +58,14 @@ def merge_snapshots(local: DatasetView, remote: DatasetView) -> MergedSnapshots:
 def sort_views(views: Iterable[tuple[str, DatasetView]]) -> list[tuple[str, DatasetView]]:
     """Latest publication first: of two diverged chains, `merge_snapshots` prefers the first."""
     return sorted(views, key=lambda item: -item[1].published_ms)
+
+
+def group_views(views: Iterable[tuple[str, DatasetView]]) -> dict[str, list[DatasetView]]:
+    """Return them by dataset, in the order of `sort_views`."""
+    groups: dict[str, list[DatasetView]] = {}
+    for name, view in sort_views(views):
+        groups.setdefault(name, []).append(view)
+    return groups
 
 
 class Restoration:
@@ -208,31 +218,50 @@ class Restoration:
                 raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
 
     def _merge_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
-        state = self._state
+        if self._state.rules_version < 2:
+            return self._replay_views(views)
+        for name, lost_views in group_views(views).items():
+            self._restore_settings(name, lost_views)
+            for view in lost_views:
+                self._restore_snapshots(name, view)
+
+    def _replay_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
+        """Apply a `Resume` that version 0.6.0 or an earlier one logged, with its first result."""
         for name, view in sort_views(views):
-            if state.rules_version:
-                self._restore_total(name, view)
-                self._set_policy(name, merge_policies(state.datasets[name].policy, view.policy))
+            if self._state.rules_version:
+                self._restore_settings(name, [view])
                 self._restore_snapshots(name, view)
             else:
-                _replay_legacy_view(state.datasets[name], view)
+                _replay_legacy_view(self._state.datasets[name], view)
 
     def _check_charges(self, command: commands.RestoreCharges) -> None:
         for _, cost in command.list_draw_costs(self._state.get_dataset(command.dataset).lineage):
             parse_amount(cost)
 
-    def _restore_total(self, name: str, view: DatasetView) -> None:
-        """The lower total wins, so the coordinator's copy never adds to the remaining budget."""
-        dataset, remote_total = self._state.datasets[name], parse_amount(view.total)
-        previous_total = dataset.total
-        dataset.lower_total(remote_total)
-        dataset.lost_spending = max(dataset.lost_spending, parse_amount(view.lost_spending))
-        if self._proofs.is_total_authentic(view):
+    def _restore_settings(self, name: str, lost_views: list[DatasetView]) -> None:
+        dataset, proofs = self._state.datasets[name], self._proofs
+
+        def verify_view(view: DatasetView) -> DatasetView:
+            # If the coordinator was rolled back too, its copy need not be the latest.
+            is_valid = proofs.are_settings_authentic(view) and not dataset.has_unaccounted_time
+            return view if is_valid else replace(view, settings_signature=b"")
+
+        merged = merge_settings(dataset.get_view(), map(verify_view, lost_views))
+        previous_total, total = dataset.total, parse_amount(merged.total)
+        if total > previous_total:
+            dataset.total, dataset.total_excess = total, 0
+        dataset.lower_total(total)
+        for view in filter(proofs.is_total_authentic, lost_views):
             spent = dataset.charged + dataset.reserved
-            dataset.total = max(dataset.total, min(remote_total, spent))
+            dataset.total = max(dataset.total, min(parse_amount(view.total), spent))
+        dataset.lost_spending = parse_amount(merged.lost_spending)
+        dataset.change_ids, policy = merged.change_ids, merged.policy
         if dataset.total != previous_total:
             detail = f"{dataset.unit}={format_amount(dataset.total)}"
             self._audit.append_steward_event("set_budget", name, detail)
+        if policy.pooled_roster_id and not find_roster(self._records, policy.pooled_roster_id):
+            policy = replace(policy, pooled_max_colluding=None, pooled_roster_id=None)
+        self._set_policy(name, policy)
 
     def _set_policy(self, name: str, policy: Policy) -> None:
         if policy != (dataset := self._state.datasets[name]).policy:
