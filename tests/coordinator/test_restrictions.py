@@ -177,12 +177,13 @@ class TestOriginalLineage:
         release = coordinator.machine.get_release(coordinator.apply_command(command).release_id)
         assert "accepts no restriction" in release.refusal.detail
 
-    @pytest.mark.xfail(strict=True, reason="a lineage from before 0.6.0 keeps its draw identities")
-    def test_extension_draws_no_filter_again(self, coordinator):
+    def test_extension_draws_a_negated_filter_exactly_once_more(self, coordinator):
+        """A documented limit: a lineage from before 0.6.0 keeps its draw identities."""
         request_counts(coordinator, NOT_A)
         publish_values(coordinator, "abc", "site-a")
-        request_counts(coordinator, NOT_A)
-        assert_draw_counts(coordinator, 2, 1, 1)
+        for _ in range(2):
+            request_counts(coordinator, NOT_A)
+            assert_draw_counts(coordinator, 2, 2, 2)
 
 
 def test_site_postpones_the_check_of_a_repeat_until_a_later_poll(coordinator, monkeypatch):

@@ -106,10 +106,15 @@ def test_form_selects_the_same_rows_as_its_source(tmp_path_factory, data):
     oracle.close()
 
 
-@pytest.mark.xfail(strict=True, reason="another form would draw saved statistics again")
-def test_distribution_preserves_the_form_of_an_original_lineage():
-    expected = build_statistic(where="age >= 18 AND (age < 65 OR smoker)")
-    assert build_statistic(where="age >= 18 AND age < 65 OR age >= 18 AND smoker") == expected
+def test_distribution_is_another_statistic_in_an_original_lineage():
+    """A documented limit: one form for both would draw saved statistics again."""
+    factored = build_statistic(where="age >= 18 AND (age < 65 OR smoker)")
+    distributed = build_statistic(where="age >= 18 AND age < 65 OR age >= 18 AND smoker")
+    assert factored != distributed
+    forms = {
+        normalize_where(format_where(item), create_schema()) for item in (factored, distributed)
+    }
+    assert len(forms) == 1
 
 
 def test_form_stays_within_the_limit_on_code_patterns():
