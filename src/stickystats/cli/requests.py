@@ -217,7 +217,11 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
     for dataset in datasets:
         snapshot = dataset.snapshot or "not published by every site"
         print(format_value(f"{dataset.name}: snapshot {snapshot}"))
-        print(format_value(f"columns: {', '.join(dataset.schema['columns'])}"))
+        columns = [
+            f"{name} ({fields['system']})" if "system" in fields else name
+            for name, fields in dataset.schema["columns"].items()
+        ]
+        print(format_value(f"columns: {', '.join(columns)}"))
         header = ["site", "snapshot", "unit", "total", "charged", "reserved", "as (epsilon, delta)"]
         print_table(header, map(_describe_site, dataset.sites), text_count=3)
         print()

@@ -263,5 +263,6 @@ def _print_offer(offer: dict[str, Any]) -> None:
             elif column["added_values"]:
                 print(format_value(f"  column {column['name']} gains {column['added_values']}"))
             for key, change in column["changed_fields"].items():
-                values = f"from {change['old'] or 'none'} to {change['new'] or 'none'}"
+                old, new = ("none" if change[k] is None else change[k] for k in ("old", "new"))
+                values = f"from {old} to {new}"
                 print(format_value(f"  column {column['name']} changes its {key} {values}"))

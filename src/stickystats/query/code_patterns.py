@@ -59,7 +59,7 @@ def parse_code_patterns(
                 f"{column.name!r}; {advice}"
             )
         stem, star, _ = text.partition("*")
-        if column.system and column.normalize:
+        if column.is_normalized_by_system:
             stem = normalize_code(column, pattern.partition("*")[0], is_prefix=bool(star))
         (prefixes if star else codes).append(stem)
     return codes, prefixes

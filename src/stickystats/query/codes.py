@@ -46,7 +46,7 @@ PLACEHOLDER_CODE = re.compile(
 )
 
 # In this order, the spelling that is suggested for n02a is N02A, and not N02.A.
-_DEFAULT_SYSTEMS = (CODE_SYSTEMS["atc"], CODE_SYSTEMS["icd10"])
+DEFAULT_SYSTEMS = (CODE_SYSTEMS["atc"], CODE_SYSTEMS["icd10"])
 _WORD = re.compile(r"[A-Za-z0-9]+(?:\.[A-Za-z0-9]+|-[0-9]\b)?")
 _MAX_EXAMINED_LENGTH = 64  # Of a text that is not a code.
 # The tokens of an RE2 expression. Group 1 has those that consume no character.
@@ -87,7 +87,7 @@ def list_systems(column: Column) -> tuple[CodeSystem, ...]:
     """Return the systems to one of which each code belongs, or none if only a pattern applies."""
     if column.system:
         return (CODE_SYSTEMS[column.system],)
-    return _DEFAULT_SYSTEMS if column.pattern is None else ()
+    return DEFAULT_SYSTEMS if column.pattern is None else ()
 
 
 def find_official_spelling(column: Column, text: str, is_prefix: bool = False) -> str | None:

@@ -16,7 +16,7 @@ class EmptyCellFinder:
     """Serves the statistics of one request, and finds nothing after `MAX_STEPS` in total."""
 
     def __init__(self, schema: Schema) -> None:
-        self._schema = schema
+        self.schema = schema
         self._simplifier = Simplifier(schema, MAX_STEPS)
 
     def describe_empty_cells(self, statistic: Statistic) -> str | None:
@@ -29,7 +29,7 @@ class EmptyCellFinder:
         remaining = self._simplifier.index_categories(statistic.where)
         for axis in statistic.axes:
             if isinstance(axis, EdgesAxis):
-                column = self._schema.get_column(axis.column)
+                column = self.schema.get_column(axis.column)
                 ranges = [(axis.edges[0], axis.edges[-1] - 1)]
                 if self._intersect_predicates(remaining, build_range_set(column, ranges)) == FALSE:
                     return f"the edges of {axis.column!r}, given its bounds and the filter,"

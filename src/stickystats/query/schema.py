@@ -77,6 +77,10 @@ class Column(msgspec.Struct, frozen=True, dict=True):
     normalize: bool = True
     domain: str | None = None  # Of a `code` column: its domain in the vocabulary, such as Drug.
 
+    @property
+    def is_normalized_by_system(self) -> bool:
+        return self.system is not None and self.normalize
+
     @cached_property
     def value_indexes(self) -> dict[str, int]:
         return {value: index for index, value in enumerate(self.values)}
@@ -218,7 +222,7 @@ def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = F
             del new_fields.values[len(column.values) :]
         if column.pattern is None or (new_fields.pattern or "").startswith(column.pattern + "|"):
             new_fields.pattern = column.pattern  # No canonical form depends on the pattern.
-        if not any(item.system and item.normalize for item in (column, new_columns[column.name])):
+        if not (column.is_normalized_by_system or new_columns[column.name].is_normalized_by_system):
             new_fields.system, new_fields.normalize = old_fields.system, old_fields.normalize
         for field in _ColumnFields.__struct_fields__:
             if getattr(old_fields, field) != getattr(new_fields, field):

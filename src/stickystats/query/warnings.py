@@ -4,8 +4,11 @@ from collections.abc import Iterator
 
 import msgspec
 
+from stickystats.query.code_systems import CODE_SYSTEMS
+from stickystats.query.codes import DEFAULT_SYSTEMS
 from stickystats.query.empty_cells import EmptyCellFinder
 from stickystats.query.predicate import FALSE, HasCode, Or, iterate_leaves
+from stickystats.query.schema import Column
 from stickystats.query.statistic import CasesAxis, Statistic
 
 
@@ -24,10 +27,27 @@ def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[
             "matches_nobody", f"{name} can match nobody, so that answer would be noise alone"
         )
     leaves = iterate_leaves(Or(tuple(conditions.values())))
-    if codes := [code for leaf in leaves if isinstance(leaf, HasCode) for code in leaf.codes]:
-        code = min(codes, key=len)  # The likeliest to be meant as a prefix.
+    leaves_by_code = {
+        code: leaf for leaf in leaves if isinstance(leaf, HasCode) for code in leaf.codes
+    }
+    parent_codes = (
+        code
+        for code in sorted(leaves_by_code, key=len)  # The shortest is the likeliest prefix.
+        if _can_have_subdivisions(finder.schema.get_column(leaves_by_code[code].column), code)
+    )
+    if code := next(parent_codes, None):
         yield StatisticWarning(
             "exact_code",
             f"{code!r} matches only that exact code; to match every code that starts with it, "
             f"write {code + '*'!r}",
         )
+
+
+def _can_have_subdivisions(column: Column, code: str) -> bool:
+    """A pattern does not say whether its codes have a hierarchy, so only ICD-10 and ATC count."""
+    systems = [CODE_SYSTEMS[column.system]] if column.system else DEFAULT_SYSTEMS
+    return any(
+        system.has_prefixes and system.normalize(code + character, is_prefix=True)
+        for system in systems
+        for character in "0A"
+    )

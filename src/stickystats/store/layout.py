@@ -8,9 +8,11 @@ position in it fits a uint16. Every offset is in bytes from the start of the fil
 """
 
 import mmap
+from itertools import pairwise
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from stickystats.store.scan._scan import CHUNK_ROWS
 
@@ -66,3 +68,8 @@ def read_layout(content: Content, layout_type: type[AnyLayout]) -> AnyLayout:
     size_bytes = int.from_bytes(content[-_SIZE_FIELD_BYTES:], "little")
     encoded = content[-_SIZE_FIELD_BYTES - size_bytes : -_SIZE_FIELD_BYTES]
     return msgspec.msgpack.decode(encoded, type=layout_type)
+
+
+def read_vocabulary(content: Content, text_offsets_offset: int, code_count: int) -> list[str]:
+    offsets = np.frombuffer(content, "<i8", code_count + 1, text_offsets_offset).tolist()
+    return [content[start:stop].decode() for start, stop in pairwise(offsets)]

@@ -27,6 +27,7 @@ class ParsedBody(msgspec.Struct):
     schema: bytes  # Empty unless the replica sends it.
     pooling: Pooling
     canonical: CanonicalRequest
+    latest_schema_version: int = 0  # Whose code declarations validated the body.
     _release: tuple[bytes, bytes] = (b"", b"")  # The last network snapshot id, and the id on it.
     _request_digest: bytes = b""
 
@@ -34,9 +35,12 @@ class ParsedBody(msgspec.Struct):
     def is_pooled(self) -> bool:
         return read_mechanism(self.canonical.definitions[0]) is not None
 
-    def is_valid_for(self, schema_version: int, pooling: Pooling) -> bool:
+    def is_valid_for(
+        self, schema_version: int, latest_schema_version: int, pooling: Pooling
+    ) -> bool:
         return (
             self.schema_version == schema_version
+            and self.latest_schema_version == latest_schema_version
             and self.pooling.site_count == pooling.site_count
             and self.pooling.form_version == pooling.form_version
             and (not self.is_pooled or self.pooling.mechanism == pooling.mechanism)

@@ -28,6 +28,7 @@ from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Save
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.restrictions import list_older_schemas
+from stickystats.query.code_declarations import get_request_schema
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.form_version import get_form_version
 from stickystats.query.pooled import PooledMechanism
@@ -98,10 +99,11 @@ class BodyParser:
 
         async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
-            if cached is not None and cached.is_valid_for(version, pooling):
+            if cached is not None and cached.is_valid_for(version, len(schemas), pooling):
                 return cached
-            result = await self._canonicalize_body(caller, body, schemas[version - 1], pooling)
-            return ParsedBody(name, pinned_id, version, schemas[version - 1], pooling, result)
+            schema, latest_version = get_request_schema(schemas, version), len(schemas)
+            result = await self._canonicalize_body(caller, body, schema, pooling)
+            return ParsedBody(name, pinned_id, version, schema, pooling, result, latest_version)
 
         inherited = None
         if record.dataset == name:

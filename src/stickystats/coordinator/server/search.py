@@ -167,7 +167,8 @@ def _iterate_forms(
     """Yield the form of `where` in a count, and in a mean of each nullable column that it tests."""
     simplifier = Simplifier(schema)
     normalizer = Normalizer(simplifier, form_version)
-    predicate = PredicateBuilder(simplifier).build_predicate(parse_where(where, schema))
+    builder = PredicateBuilder(simplifier, validates_codes=False)  # Releases keep their codes.
+    predicate = builder.build_predicate(parse_where(where, schema))
     columns = map(schema.get_column, {leaf.column for leaf in iterate_leaves(predicate)})
     names = [item.name for item in columns if item.nullable and item.type in ("integer", "decimal")]
     for name in (None, *names):

@@ -14,9 +14,12 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
+from stickystats.privacy.amounts import Cost
+from stickystats.query.code_systems import CodeSystem
+from stickystats.query.predicate import HasCode
 from stickystats.query.schema import MAX_ROW_CODES, Schema
 from stickystats.query.statistic import Statistic, check_statistic
-from stickystats.store.layout import Layout, count_chunks, read_layout
+from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
     STORE_FORMAT,
     DamagedStore,
@@ -28,6 +31,7 @@ from stickystats.store.manifest import (
 from stickystats.store.scan import _scan
 from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
+from stickystats.store.scan.undotted_codes import iterate_undotted_systems, misses_codes
 from stickystats.store.source_files import StatSignature, get_stat_signature
 from stickystats.store.verified_file import read_verified_file
 
@@ -77,6 +81,7 @@ class Store:
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
         self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
+        self._undotted_systems: dict[str, list[CodeSystem]] = {}  # By column name.
 
     @property
     def is_loaded(self) -> bool:
@@ -126,10 +131,30 @@ class Store:
                     return values
             file = self._map_file(version)
 
+    def misses_undotted_codes(self, statistics: Sequence[Statistic]) -> bool:
+        """Return whether the store predates 0.6.0 and lacks the point of a statistic's ICD code."""
+        return not self.manifest.limits_row_codes and misses_codes(
+            statistics, self._list_undotted_systems
+        )
+
     def close(self) -> None:
         """Unmap the file once running evaluations end. A later evaluation maps it again."""
         with self._lock:
             self._file = None
+
+    def _list_undotted_systems(self, name: str) -> list[CodeSystem]:
+        if name not in self._undotted_systems:
+            file = self._map_file(self._monitor.verify_files())
+            column, row_count = file.layout.codes_columns[name], self.manifest.row_count
+            codes = read_vocabulary(file.mapping, column.text_offsets_offset, column.code_count)
+            systems = iterate_undotted_systems(name, codes, row_count, self._count_rows)
+            self._undotted_systems[name] = list(systems)
+        return self._undotted_systems[name]
+
+    def _count_rows(self, where: HasCode) -> int:
+        statistic = Statistic("count", Cost("rho", 1), where)  # A scan does not read the cost.
+        ((values,),) = self.evaluate_batch([[statistic]], self._equal_schema, hides_row_codes=False)
+        return int(values[0])
 
     def _scan_file(
         self, file: _MappedFile, releases: Sequence[Sequence[Statistic]], hides_row_codes: bool

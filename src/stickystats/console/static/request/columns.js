@@ -8,7 +8,8 @@ export function getColumnNames(columns, types) {
   return Object.keys(columns).filter((name) => types.includes(columns[name].type));
 }
 
-function describeColumn({ type, values, min, max, nullable }) {
+function describeColumn({ type, values, min, max, nullable, system, pattern }) {
+  if (type === "codes") return `codes: ${system ?? pattern ?? "icd10 or atc"}`;
   const more = values?.length > MAX_LISTED_VALUES ? ", …" : "";
   const domain = values ? values.slice(0, MAX_LISTED_VALUES).join(", ") + more : `${min} to ${max}`;
   return (values || min !== undefined ? domain : type) + (nullable ? ", null" : "");

@@ -21,6 +21,7 @@ from stickystats.coordinator.state.model import Account, Refused
 from stickystats.privacy.amounts import convert_rho, format_amount
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
+from stickystats.query.code_declarations import get_request_schema
 from stickystats.query.errors import quote_input
 
 ROSTER_FORMAT = 1
@@ -129,7 +130,7 @@ class DatasetHandlers:
         return {
             "name": name,
             "unit": dataset.unit,
-            "schema": msgspec.Raw(dataset.schemas[schema_version - 1]),
+            "schema": msgspec.Raw(get_request_schema(dataset.schemas, schema_version)),
             "snapshot": None if network_id is None else network_id.hex(),
             "unavailable_reason": self._get_unavailable_reason(name),
             "roster": dataset.roster_id.hex(),

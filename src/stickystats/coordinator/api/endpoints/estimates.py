@@ -34,6 +34,7 @@ from stickystats.coordinator.state.model import Refused, Request, get_source_dig
 from stickystats.coordinator.state.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
+from stickystats.query.code_declarations import get_request_schema
 from stickystats.query.identity import get_release_id
 
 
@@ -185,7 +186,7 @@ class EstimateHandlers:
             command, parsed = await self._parser.build_command(caller, request)
             canonical = parsed.canonical
             dataset = self._backend.machine.registry.get_dataset(command.dataset)
-            schema = dataset.schemas[parsed.schema_version - 1]
+            schema = get_request_schema(dataset.schemas, parsed.schema_version)
             forecasts = await self._queues.run_job(
                 caller.name,
                 sum(map(len, canonical.definitions)),

@@ -95,7 +95,14 @@ class BodyCache:
             return None
         if (canonical := canonicalize_inline(body, latest.schema, latest.pooling)) is None:
             return None
-        parsed = ParsedBody(*target, latest.schema_version, b"", latest.pooling, canonical)
+        parsed = ParsedBody(
+            *target,
+            latest.schema_version,
+            b"",
+            latest.pooling,
+            canonical,
+            latest.latest_schema_version,
+        )
         return None if parsed.is_expanded(len(body)) else parsed
 
     def _put_body(self, digest: bytes, parsed: ParsedBody) -> None:

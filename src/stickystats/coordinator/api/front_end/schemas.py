@@ -228,8 +228,8 @@ _NETWORK_SCHEMAS = {
     "Column": create_object(
         {
             **dict.fromkeys(("min", "max"), _DECIMAL),
-            **dict.fromkeys(("nullable", "ignore_case"), BOOLEAN),
-            **dict.fromkeys(("ignore_characters", "pattern"), STRING),
+            **dict.fromkeys(("nullable", "ignore_case", "normalize"), BOOLEAN),
+            **dict.fromkeys(("ignore_characters", "pattern", "system"), STRING),
             "scale": INTEGER,
             "values": _STRINGS,
         },

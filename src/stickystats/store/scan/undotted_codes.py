@@ -1,0 +1,50 @@
+"""Finds filters that would miss the ICD codes of a store from before version 0.6.0.
+
+Those versions loaded E119 into a column in which a filter for E11.9 is valid.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from stickystats.query.code_systems import CODE_SYSTEMS, CodeSystem
+from stickystats.query.predicate import HasCode
+from stickystats.query.sets import build_code_set, contains_code, has_prefix
+from stickystats.query.statistic import Statistic, iterate_references
+
+# The result is observable, so its threshold must not be 0: in a column without ICD codes, one row
+# would then decide it. This share of the rows is a threshold that nobody outside the site knows.
+_THRESHOLD_DIVISOR = 10_000
+
+
+def iterate_undotted_systems(
+    column_name: str, codes: list[str], row_count: int, count_rows: Callable[[HasCode], int]
+) -> Iterator[CodeSystem]:
+    """Yield each system whose `codes` more rows have without their point than with it."""
+    codes = [code for code in codes if not CODE_SYSTEMS["atc"].normalize(code)]  # Such as N02A.
+    for system in (system for system in CODE_SYSTEMS.values() if system.has_point):
+        members = {code for code in codes if "." in (system.normalize(code) or "")}
+        dotted = build_code_set(column_name, [code for code in members if "." in code], ())
+        undotted = build_code_set(column_name, members.difference(dotted.codes), ())
+        if count_rows(undotted) - count_rows(dotted) > row_count // _THRESHOLD_DIVISOR:
+            yield system
+
+
+def misses_codes(
+    statistics: Sequence[Statistic], list_undotted_systems: Callable[[str], list[CodeSystem]]
+) -> bool:
+    """Return whether a has_code lists a code only with the point that its column's rows lack."""
+    return any(
+        system.normalize(text, is_prefix=True)
+        for statistic in statistics
+        for leaf in iterate_references(statistic)
+        if isinstance(leaf, HasCode)
+        for system in list_undotted_systems(leaf.column)
+        for text in _iterate_unpaired_patterns(leaf)
+    )
+
+
+def _iterate_unpaired_patterns(leaf: HasCode) -> Iterator[str]:
+    """Yield the patterns with a point whose spelling without it `leaf` does not match."""
+    yield from (code for code in leaf.codes if not contains_code(leaf, code.replace(".", "")))
+    yield from (
+        text for text in leaf.prefixes if not has_prefix(leaf.prefixes, text.replace(".", ""))
+    )
