@@ -1,14 +1,12 @@
 -- Flattens the tables of the OMOP common data model into the rows of schema.toml.
+-- inputs.toml declares them.
 
 -- Every site of the network must use the same index date.
 CREATE MACRO index_date() AS DATE '2018-12-31';
 
--- A date with a two-digit year lies in these hundred years.
-CREATE MACRO parse_event_date(x) AS parse_date(x, '1930-01-01', '2029-12-31');
-
 CREATE TABLE exported_views AS
 SELECT view_name FROM duckdb_views()
-WHERE view_name IN (  -- The export's directory can be a view too.
+WHERE view_name IN (
     'person', 'concept_ancestor', 'condition_era', 'drug_era', 'condition_occurrence',
     'drug_exposure', 'visit_occurrence', 'device_exposure', 'procedure_occurrence', 'measurement',
     'observation', 'observation_period');
@@ -17,26 +15,27 @@ WHERE view_name IN (  -- The export's directory can be a view too.
 CREATE VIEW IF NOT EXISTS condition_occurrence
     (person_id, condition_concept_id, condition_start_date, condition_end_date,
      condition_source_concept_id)
-    AS SELECT '', '', '', '', '' LIMIT 0;
+    AS SELECT '', 0, NULL::DATE, NULL::DATE, 0 LIMIT 0;
 CREATE VIEW IF NOT EXISTS drug_exposure
-    (person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date)
-    AS SELECT '', '', '', '' LIMIT 0;
+    (person_id, drug_concept_id, drug_exposure_start_date, drug_exposure_end_date, days_supply)
+    AS SELECT '', 0, NULL::DATE, NULL::DATE, 0 LIMIT 0;
 CREATE VIEW IF NOT EXISTS visit_occurrence
     (person_id, visit_concept_id, visit_start_date, visit_end_date)
-    AS SELECT '', '', '', '' LIMIT 0;
+    AS SELECT '', 0, NULL::DATE, NULL::DATE LIMIT 0;
 CREATE VIEW IF NOT EXISTS device_exposure
     (person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date)
-    AS SELECT '', '', '', '' LIMIT 0;
+    AS SELECT '', 0, NULL::DATE, NULL::DATE LIMIT 0;
 CREATE VIEW IF NOT EXISTS procedure_occurrence
-    (person_id, procedure_concept_id, procedure_date, procedure_source_concept_id)
-    AS SELECT '', '', '', '' LIMIT 0;
+    (person_id, procedure_concept_id, procedure_date, procedure_end_date,
+     procedure_source_concept_id)
+    AS SELECT '', 0, NULL::DATE, NULL::DATE, 0 LIMIT 0;
 CREATE VIEW IF NOT EXISTS measurement (person_id, measurement_concept_id, measurement_date)
-    AS SELECT '', '', '' LIMIT 0;
+    AS SELECT '', 0, NULL::DATE LIMIT 0;
 CREATE VIEW IF NOT EXISTS observation (person_id, observation_concept_id, observation_date)
-    AS SELECT '', '', '' LIMIT 0;
+    AS SELECT '', 0, NULL::DATE LIMIT 0;
 CREATE VIEW IF NOT EXISTS observation_period
     (person_id, observation_period_start_date, observation_period_end_date)
-    AS SELECT '', '', '' LIMIT 0;
+    AS SELECT '', NULL::DATE, NULL::DATE LIMIT 0;
 
 -- The column `source_tables` tells analysts which tables this site exported.
 -- drug_exposure replaces drug_era, so it is listed only if it has rows.
@@ -45,50 +44,20 @@ SELECT list(view_name) AS source_tables FROM exported_views
 WHERE view_name <> 'drug_exposure' OR (SELECT count(*) FROM drug_exposure) > 0;
 CREATE MACRO is_exported(name) AS (SELECT list_contains(source_tables, name) FROM exported);
 
-CREATE MACRO parse_required_date(x, column_name) AS coalesce(
-    parse_event_date(x),
-    error(column_name || ' is empty in some row, but the common data model requires it; '
-          || 'fill it in, or remove the row'));
-
--- 31-DEC-99 is the last day of 1999, or an open end in 2099 or 9999.
-CREATE MACRO is_end_in_1999() AS false;
-CREATE MACRO check_open_end(end_date, x) AS CASE
-    WHEN is_end_in_1999() OR end_date <> DATE '1999-12-31' THEN end_date
-    WHEN parse_date(x, '2000-01-01', '2099-12-31') = DATE '1999-12-31' THEN DATE '1999-12-31'
-    ELSE error('the end date ' || x || ' has a two-digit year, and can mean 1999 or an open end; '
-               || 'export dates with four-digit years, or if it means 1999, '
-               || 'set is_end_in_1999 to true in persons.sql') END;
-
--- An end date before the start is null, unless its century can be wrong, as that of 31-DEC-99 can.
-CREATE MACRO parse_end_date(first_day, last_day, start_column) AS CASE
-    WHEN parse_event_date(last_day) >= parse_event_date(first_day)
-    THEN check_open_end(parse_event_date(last_day), last_day)
-    WHEN parse_date(last_day, '2000-01-01', '2099-12-31') >= parse_event_date(first_day)
-        AND parse_event_date(first_day) <= index_date()
-    THEN error('the end date ' || last_day || ' has a two-digit year, and precedes its '
-               || start_column || ' ' || first_day || '; export dates with four-digit years') END;
-
 -- An event with no end date, or with one before its start, lasts one day.
-CREATE MACRO parse_event(owner, event_concept, first_day, last_day, start_column) AS {
-    'person_id': parse_integer(owner),
-    'concept_id': parse_integer(event_concept),
-    'start_date': parse_required_date(first_day, start_column),
-    'end_date': coalesce(parse_end_date(first_day, last_day, start_column),
-                         parse_event_date(first_day))
+CREATE MACRO create_event(owner, event_concept, first_day, last_day) AS {
+    'person_id': owner,
+    'concept_id': event_concept,
+    'start_date': first_day,
+    'end_date': greatest(first_day, last_day)
 };
 
 CREATE VIEW hierarchy AS
-SELECT parse_integer(descendant_concept_id) AS concept_id,
-       parse_integer(ancestor_concept_id) AS code
-FROM concept_ancestor;
+SELECT descendant_concept_id AS concept_id, ancestor_concept_id AS code FROM concept_ancestor;
 
 CREATE VIEW periods AS
-SELECT parse_integer(person_id) AS person_id,
-       parse_required_date(observation_period_start_date, 'observation_period_start_date')
-           AS first_date,
-       parse_required_date(observation_period_end_date, 'observation_period_end_date')
-           AS last_date,
-       observation_period_end_date
+SELECT person_id, observation_period_start_date AS first_date,
+       observation_period_end_date AS last_date
 FROM observation_period;
 
 -- No event would lie in such a period.
@@ -99,52 +68,36 @@ FROM periods
 WHERE last_date < first_date
 LIMIT 1;
 
-SELECT max(check_open_end(last_date, observation_period_end_date)) FROM periods;
-
--- The point in 1.000 can be a thousands separator, which only parse_integer refuses as ambiguous.
-CREATE MACRO parse_day_count(x) AS CASE
-    WHEN as_text(trim(x::VARCHAR)) LIKE '%.___' THEN parse_integer(x) ELSE parse_number(x) END;
-
 -- The common data model requires an integer. A fraction matters only at the start of the 365 days.
 CREATE MACRO add_days_supply(first_date, day_count) AS CASE
     WHEN day_count > index_date() - 365 - first_date AND day_count < index_date() - 364 - first_date
-    THEN error('days_supply ' || day_count || ' is not an integer, and its rounding decides '
-               || 'whether the drug is in drugs_365d; round it, or fill in drug_exposure_end_date')
+    THEN error('days_supply ' || day_count::DOUBLE || ' is not an integer, and its rounding '
+               || 'decides whether the drug is in drugs_365d; round it, or fill in '
+               || 'drug_exposure_end_date')
     ELSE first_date + floor(day_count)::INTEGER END;
 
 -- One row per person and concept, before the join with the ancestors multiplies them. This is a
 -- separate statement, because all aggregates of one statement share its memory.
 CREATE TABLE recorded AS
 WITH diagnoses AS (
-    SELECT unnest(parse_event(
-        person_id, condition_concept_id, condition_start_date, condition_end_date,
-        'condition_start_date'))
+    SELECT unnest(create_event(
+        person_id, condition_concept_id, condition_start_date, condition_end_date))
     FROM condition_occurrence
 ),
 
 visits AS (
-    SELECT unnest(parse_event(
-        person_id, visit_concept_id, visit_start_date, visit_end_date, 'visit_start_date'))
+    SELECT unnest(create_event(
+        person_id, visit_concept_id, visit_start_date, visit_end_date))
     FROM visit_occurrence
 ),
 
--- As in Circe, days_supply or else 1 day gives a missing end date. An export may omit that column.
--- Within coalesce, DuckDB would evaluate the repeated parse_day_count(days_supply) for every row.
+-- As in Circe, days_supply or else 1 day gives a missing end date.
 exposures AS (
     SELECT person_id, drug_concept_id, drug_exposure_start_date,
-           CASE WHEN parse_end_date(drug_exposure_start_date, drug_exposure_end_date,
-                                    'drug_exposure_start_date') IS NULL
-                THEN add_days_supply(parse_event_date(drug_exposure_start_date),
-                                     coalesce(parse_day_count(days_supply), 1))
-                ELSE parse_event_date(drug_exposure_end_date) END AS end_date
-    FROM (FROM drug_exposure UNION ALL BY NAME SELECT NULL AS days_supply WHERE false)
-),
-
--- Only version 5.4 of the common data model has procedure_end_date.
-procedure_events AS (
-    SELECT person_id, procedure_concept_id, procedure_source_concept_id, procedure_date,
-           procedure_end_date
-    FROM (FROM procedure_occurrence UNION ALL BY NAME SELECT NULL AS procedure_end_date WHERE false)
+           CASE WHEN drug_exposure_end_date >= drug_exposure_start_date THEN drug_exposure_end_date
+                ELSE add_days_supply(drug_exposure_start_date, coalesce(days_supply, 1))
+                END AS end_date
+    FROM drug_exposure
 ),
 
 -- 9201 is "Inpatient Visit", 9203 is "Emergency Room Visit", and 262 is both.
@@ -162,9 +115,8 @@ visit_concepts (domain, concept_id) AS (
 events AS (
     SELECT 'conditions' AS domain, * FROM diagnoses
     UNION ALL
-    SELECT 'conditions', unnest(parse_event(
-        person_id, condition_concept_id, condition_era_start_date, condition_era_end_date,
-        'condition_era_start_date'))
+    SELECT 'conditions', unnest(create_event(
+        person_id, condition_concept_id, condition_era_start_date, condition_era_end_date))
     FROM condition_era
     UNION ALL
     SELECT domain, diagnoses.*
@@ -173,44 +125,40 @@ events AS (
         AND diagnoses.start_date BETWEEN visits.start_date AND visits.end_date
     UNION ALL
     -- An era has only the ingredient, so it would match a concept set that excludes the product.
-    SELECT 'drugs', unnest(parse_event(
-        person_id, drug_concept_id, drug_era_start_date, drug_era_end_date, 'drug_era_start_date'))
+    SELECT 'drugs', unnest(create_event(
+        person_id, drug_concept_id, drug_era_start_date, drug_era_end_date))
     FROM drug_era
     WHERE NOT is_exported('drug_exposure')
     UNION ALL
-    SELECT 'drugs', unnest(parse_event(
-        person_id, drug_concept_id, drug_exposure_start_date, end_date,
-        'drug_exposure_start_date'))
+    SELECT 'drugs', unnest(create_event(
+        person_id, drug_concept_id, drug_exposure_start_date, end_date))
     FROM exposures
     UNION ALL
-    SELECT 'procedures', unnest(parse_event(
-        person_id, procedure_concept_id, procedure_date, procedure_end_date, 'procedure_date'))
-    FROM procedure_events
+    SELECT 'procedures', unnest(create_event(
+        person_id, procedure_concept_id, procedure_date, procedure_end_date))
+    FROM procedure_occurrence
     UNION ALL
     SELECT 'visits', * FROM visits
     UNION ALL
-    SELECT 'measurements', unnest(parse_event(
-        person_id, measurement_concept_id, measurement_date, NULL, 'measurement_date'))
+    SELECT 'measurements', unnest(create_event(
+        person_id, measurement_concept_id, measurement_date, NULL))
     FROM measurement
     UNION ALL
-    SELECT 'observations', unnest(parse_event(
-        person_id, observation_concept_id, observation_date, NULL, 'observation_date'))
+    SELECT 'observations', unnest(create_event(
+        person_id, observation_concept_id, observation_date, NULL))
     FROM observation
     UNION ALL
-    SELECT 'devices', unnest(parse_event(
-        person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date,
-        'device_exposure_start_date'))
+    SELECT 'devices', unnest(create_event(
+        person_id, device_concept_id, device_exposure_start_date, device_exposure_end_date))
     FROM device_exposure
     UNION ALL
-    SELECT 'source_conditions', unnest(parse_event(
-        person_id, condition_source_concept_id, condition_start_date, condition_end_date,
-        'condition_start_date'))
+    SELECT 'source_conditions', unnest(create_event(
+        person_id, condition_source_concept_id, condition_start_date, condition_end_date))
     FROM condition_occurrence
     UNION ALL
-    SELECT 'source_procedures', unnest(parse_event(
-        person_id, procedure_source_concept_id, procedure_date, procedure_end_date,
-        'procedure_date'))
-    FROM procedure_events
+    SELECT 'source_procedures', unnest(create_event(
+        person_id, procedure_source_concept_id, procedure_date, procedure_end_date))
+    FROM procedure_occurrence
 ),
 
 -- prior_days is null for an event outside every observation period.
@@ -324,11 +272,11 @@ persons_with_gaps AS (
 ),
 
 persons AS (
-    SELECT parse_integer(person_id) AS person_id,
-           year(index_date()) - parse_integer(year_of_birth) AS age,
-           parse_integer(gender_concept_id) AS gender_id,
-           parse_integer(race_concept_id) AS race_id,
-           parse_integer(ethnicity_concept_id) AS ethnicity_id
+    SELECT person_id,
+           year(index_date()) - year_of_birth AS age,
+           gender_concept_id AS gender_id,
+           race_concept_id AS race_id,
+           ethnicity_concept_id AS ethnicity_id
     FROM person
 )
 

@@ -58,7 +58,7 @@ def test_invalid_values_stop_a_load_unless_they_are_mapped_to_null(network, tmp_
 def test_publish_with_sql_then_retire(network, tmp_path):
     source = ages.write_rows(tmp_path / "export.csv", 30)
     sql_file = tmp_path / "adults.sql"
-    sql_file.write_text("SELECT id, age FROM export WHERE age::INTEGER >= 18")
+    sql_file.write_text("SELECT id, age FROM export WHERE age >= 18")
     run_site_command(network, "publish", "--snapshot", "adults", "--sql", sql_file, source)
     assert ages.request_new_counts(network) == {"site-01": ("adults", 12)}
 
@@ -141,6 +141,27 @@ def test_drafted_schema_validates_its_source_without_a_site(tmp_path):
     (tmp_path / "draft.toml").write_text(result.stdout)
     result = run_command("site", "validate", "--schema", tmp_path / "draft.toml", source)
     assert "Valid: 200 rows." in result.stdout
+
+
+def test_drafted_inputs_serve_a_query_whose_result_is_profiled(tmp_path):
+    source, sql_file = tmp_path / "visits.csv", tmp_path / "query.sql"
+    rows = (f"{row // 2},{row},{'ICU' if row < 40 else 'ER'},e119\n" for row in range(100))
+    source.write_text("patient_id,weight,ward,dx\n" + "".join(rows))
+    sql_file.write_text(
+        "SELECT patient_id, max(weight) FILTER (ward = 'ER') AS weight, ward, list(dx) AS dx "
+        "FROM visits GROUP BY ALL"
+    )
+    inputs_file, schema_file = tmp_path / "inputs.toml", tmp_path / "schema.toml"
+    inputs_file.write_text(run_command("schema", "draft", "--inputs", source).stdout)
+    arguments = ("--sql", sql_file, "--inputs", inputs_file, source)
+    schema_file.write_text(run_command("schema", "draft", *arguments).stdout)
+    output = run_command("site", "validate", "--schema", schema_file, *arguments).stdout
+    assert {" ".join(line.split()) for line in output.splitlines()} >= {
+        "weight 20 (40.0%) 41 to 99",
+        "ward 0 (0.0%) ER (30), ICU (20)",
+        "dx 0 (0.0%) E11.9 (50)",
+        "Valid: 50 rows.",
+    }
 
 
 def test_query_that_names_its_files_needs_no_path(network, tmp_path):

@@ -52,53 +52,53 @@ TABLES = {
     ],
     "condition_era": [
         "person_id,condition_concept_id,condition_era_start_date,condition_era_end_date",
-        "0,1,15/03/24,",
-        "1.0,1.0,15/03/18,",
-        "2,2,01/02/17,02/01/18",
+        "0,1,15/03/2024,",
+        "1.0,1.0,15/03/2018,",
+        "2,2,01/02/2017,02/01/2018",
     ],
     "condition_occurrence": [
         "person_id,condition_concept_id,condition_start_date,condition_end_date,"
         "condition_source_concept_id",
-        "3,3,05/05/17,,0",
-        "4,4,07/05/17,,2",
-        "5,4,01/01/18,,",
-        "5,2,01/01/17,,",
+        "3,3,05/05/2017,,0",
+        "4,4,07/05/2017,,2",
+        "5,4,01/01/2018,,",
+        "5,2,01/01/2017,,",
     ],
     "visit_occurrence": [
         "person_id,visit_concept_id,visit_start_date,visit_end_date",
-        "3,9201,01/05/17,06/05/17",
-        "4,9201,01/05/17,06/05/17",
-        "4,9203,07/05/17,07/05/17",
-        "5,2,01/01/18,",
+        "3,9201,01/05/2017,06/05/2017",
+        "4,9201,01/05/2017,06/05/2017",
+        "4,9203,07/05/2017,07/05/2017",
+        "5,2,01/01/2018,",
     ],
     # The first condition of person 3 is on day 365, and that of person 4 on day 364.
     "observation_period": [
         "person_id,observation_period_start_date,observation_period_end_date",
-        "0,01/01/18,31/12/18",
-        "1,01/01/18,31/12/18",
-        "2,01/01/17,31/12/18",
-        "3,05/05/16,31/12/18",
-        "4,08/05/16,31/12/18",
-        "5,01/06/16,31/12/18",
+        "0,01/01/2018,31/12/2018",
+        "1,01/01/2018,31/12/2018",
+        "2,01/01/2017,31/12/2018",
+        "3,05/05/2016,31/12/2018",
+        "4,08/05/2016,31/12/2018",
+        "5,01/06/2016,31/12/2018",
     ],
     "drug_era": [
         "person_id,drug_concept_id,drug_era_start_date,drug_era_end_date",
-        "0,3,01/01/18,",
+        "0,3,01/01/2018,",
     ],
     "drug_exposure": [
         "person_id,drug_concept_id,drug_exposure_start_date,drug_exposure_end_date",
-        "0,4,01/01/18,",
+        "0,4,01/01/2018,",
     ],
     "procedure_occurrence": [
         "person_id,procedure_concept_id,procedure_date,procedure_source_concept_id",
-        "1,4,01/01/18,",
-        "2,0,01/01/18,3",
+        "1,4,01/01/2018,",
+        "2,0,01/01/2018,3",
     ],
-    "measurement": ["person_id,measurement_concept_id,measurement_date", "2,4,01/01/18"],
-    "observation": ["person_id,observation_concept_id,observation_date", "3,4,01/01/18"],
+    "measurement": ["person_id,measurement_concept_id,measurement_date", "2,4,01/01/2018"],
+    "observation": ["person_id,observation_concept_id,observation_date", "3,4,01/01/2018"],
     "device_exposure": [
         "person_id,device_concept_id,device_exposure_start_date,device_exposure_end_date",
-        "4,4,01/01/18,",
+        "4,4,01/01/2018,",
     ],
 }
 
@@ -119,7 +119,11 @@ def vocabulary(export_directory):
 @pytest.fixture(scope="module")
 def select_persons(export_directory, tmp_path_factory):
     directory = tmp_path_factory.mktemp("store")
-    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql", date_order="dmy")
+    options = LoadOptions(
+        sql_file=RECIPE_DIRECTORY / "persons.sql",
+        inputs_file=RECIPE_DIRECTORY / "inputs.toml",
+        date_order="dmy",
+    )
     build_store(SCHEMA, [export_directory], directory, options)
 
     def select_persons(where):

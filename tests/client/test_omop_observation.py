@@ -2,7 +2,7 @@
 
 import datetime
 import random
-from contextlib import suppress
+import re
 
 import pytest
 
@@ -13,16 +13,16 @@ from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from tests.client import test_concept_sets as cohorts
 from tests.client.test_concept_sets import RECIPE_DIRECTORY, TABLES, create_definition, create_rule
-from tests.store.test_sql_open_issues import load_query
 from tests.support.loading import create_statistics, write_csv
 from tests.support.stores import build_store
 
 SCHEMA = load_schema(RECIPE_DIRECTORY / "schema.toml")
+INPUTS_FILE = RECIPE_DIRECTORY / "inputs.toml"
 PERSON_COUNT = 120
 ANY_VISIT_RULE = cohorts.INPATIENT_RULE | {"IgnoreObservationPeriod": True}
 
 
-def load_export(directory, schema=SCHEMA, directory_name="export", **rows):
+def load_export(directory, schema=SCHEMA, directory_name="export", inputs_file=INPUTS_FILE, **rows):
     """Return a function that lists the persons of a filter. Person n is n years old."""
     defaults = {name: TABLES[name][1:] for name in ("CONCEPT", "concept_ancestor")}
     persons = [f"{it},{2018 - it},8507,0,0" for it in range(PERSON_COUNT)]
@@ -30,7 +30,7 @@ def load_export(directory, schema=SCHEMA, directory_name="export", **rows):
     (export_directory := directory / directory_name).mkdir()
     for name, lines in (defaults | rows).items():
         write_csv(export_directory, "\n".join([TABLES[name][0], *lines, ""]), f"{name}.csv")
-    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql")
+    options = LoadOptions(sql_file=RECIPE_DIRECTORY / "persons.sql", inputs_file=inputs_file)
     build_store(schema, [export_directory], directory / "store", options)
 
     def select_persons(where):
@@ -44,11 +44,11 @@ def load_export(directory, schema=SCHEMA, directory_name="export", **rows):
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
-        ({"drug_exposure": ["1,4,2018-05-01,", "2,4,,2018-05-30"]}, "drug_exposure_start_date is"),
-        ({"measurement": ["1,4,"]}, "measurement_date is empty"),
+        ({"drug_exposure": ["1,4,2018-05-01,", "2,4,,2018-05-30"]}, "start_date': '' is null"),
+        ({"measurement": ["1,4,"]}, "measurement_date': '' is null"),
         (
             {"observation_period": ["1,2018-01-01,"], "measurement": ["1,4,2018-05-01"]},
-            "observation_period_end_date is empty",
+            "observation_period_end_date': '' is null",
         ),
         ({"observation_period": []}, "observation_period has no rows"),
         (
@@ -202,39 +202,26 @@ def test_other_vocabulary_files_do_not_stop_the_load(tmp_path, monkeypatch, name
     assert load_export(tmp_path, **rows)("has_code(drugs, '3')") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other row implies the lost one")
-def test_missing_ancestor_row_does_not_omit_a_person(tmp_path):
-    """The export lacks the row `1,3`."""
-    rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"], "drug_exposure": ["1,3,2018-05-01,"]}
-    with suppress(LoadError):  # A refusal is also correct.
-        assert load_export(tmp_path, **rows)("has_code(drugs, '1')") == [1]
+def test_ancestors_are_those_that_the_export_lists(tmp_path):
+    rows = {"concept_ancestor": ["1,1", "1,2", "2,2", "3,3"]}
+    exposures = ["1,3,2018-05-01,", "2,2,2018-05-01,"]
+    assert load_export(tmp_path, drug_exposure=exposures, **rows)("has_code(drugs, '1')") == [2]
 
 
-@pytest.mark.parametrize("dates", ["01-JAN-10,31-DEC-99", "2010-01-01,1900-01-01"])
+@pytest.mark.parametrize("dates", ["01-JAN-2010,31-DEC-1999", "2010-01-01,1900-01-01"])
 def test_period_that_ends_before_its_start_is_refused(tmp_path, dates):
     with pytest.raises(LoadError, match=r"observation_period_end_date \S+ precedes"):
         load_export(tmp_path, observation_period=[f"1,{dates}"], measurement=["1,4,2018-05-01"])
 
 
-@pytest.mark.parametrize(("table", "prefix"), [("observation_period", "1"), ("drug_era", "1,4")])
-def test_possible_open_end_after_a_start_before_2000_is_refused(tmp_path, table, prefix):
-    with pytest.raises(LoadError, match="can mean 1999 or an open end"):
-        load_export(tmp_path, **{table: [f"{prefix},01-JAN-95,31-DEC-99"]})
-
-
-def test_declared_end_in_1999_loads(tmp_path, monkeypatch):
-    sql = (RECIPE_DIRECTORY / "persons.sql").read_text()
-    (tmp_path / "persons.sql").write_text(sql.replace("1999() AS false", "1999() AS true"))
-    monkeypatch.setitem(globals(), "RECIPE_DIRECTORY", tmp_path)
-    select_persons = load_export(tmp_path, drug_era=["1,4,28-DEC-99,31-DEC-99"])
+def test_declared_bounds_decide_the_century(tmp_path):
+    text = re.sub(
+        "min = 1800-01-01, max = ....", "min = 1930-01-01, max = 2029", INPUTS_FILE.read_text()
+    )
+    inputs_file = write_csv(tmp_path, text, "inputs.toml")
+    eras = ["1,4,28-DEC-99,31-DEC-99", "2,4,01-MAY-18,"]
+    select_persons = load_export(tmp_path, inputs_file=inputs_file, drug_era=eras)
     assert select_persons("has_code(drugs, '4') AND NOT has_code(drugs_365d, '4')") == [1]
-
-
-def test_unambiguous_end_in_1999_loads(tmp_path):
-    eras = ["1,4,01-JAN-95,31-DEC-1999", "2,4,01-JAN-95,30-DEC-99"]
-    periods = [it.replace(",4,", ",") for it in eras]
-    select_persons = load_export(tmp_path, drug_era=eras, observation_period=periods)
-    assert select_persons("has_code(drugs, '4')") == [1, 2]
 
 
 def test_procedure_lasts_until_its_end_date(tmp_path, monkeypatch):
@@ -242,11 +229,6 @@ def test_procedure_lasts_until_its_end_date(tmp_path, monkeypatch):
     monkeypatch.setitem(TABLES, "procedure_occurrence", [header])
     rows = ["1,4,2017-12-20,0,2018-02-01", "2,4,2017-12-20,0,"]
     assert load_export(tmp_path, procedure_occurrence=rows)("has_code(procedures_365d, '4')") == [1]
-
-
-def test_end_century_is_not_checked_for_a_start_after_the_index_date(tmp_path):
-    rows = ["1,4,01-MAY-18,30-MAY-18", "2,4,01-MAY-24,01-MAY-32"]
-    assert load_export(tmp_path, drug_exposure=rows)("has_code(drugs_365d, '4')") == [1]
 
 
 def test_period_of_one_day_has_its_events(tmp_path):
@@ -264,11 +246,11 @@ def test_period_of_one_day_has_its_events(tmp_path):
         ("device_exposure", "devices"),
     ],
 )
-def test_event_whose_end_has_the_wrong_century_is_refused(tmp_path, table, column):
-    with pytest.raises(LoadError, match="31-DEC-99 has a two-digit year"):
-        load_export(tmp_path, **{table: ["1,4,01-JAN-10,31-DEC-99"]})
+def test_open_end_needs_a_four_digit_year(tmp_path, table, column):
+    with pytest.raises(LoadError, match="'31-DEC-99' has an ambiguous century"):
+        load_export(tmp_path, **{table: ["1,4,01-JAN-2010,31-DEC-99"]})
     (directory := tmp_path / "four_digits").mkdir()
-    rows = {table: ["1,4,01-JAN-10,31-DEC-2099", "2,4,02-JAN-10,01-JAN-10"]}
+    rows = {table: ["1,4,01-JAN-2010,31-DEC-2099", "2,4,02-JAN-2010,01-JAN-2010"]}
     assert load_export(directory, **rows)(f"has_code({column}_365d, '4')") == [1]
 
 
@@ -297,14 +279,9 @@ def test_fractional_days_supply_is_refused_if_rounding_changes_a_count(select_re
         select_recent_users(",30.5")
 
 
-def test_days_supply_with_a_possible_thousands_separator_is_refused(select_recent_users):
-    with pytest.raises(LoadError, match="--decimal-separator"):
-        select_recent_users(",1.000")
-
-
-@pytest.mark.parametrize("days_supply", ["NULL", "33.333", "30.000"])
-def test_days_supply_is_not_parsed_beside_a_valid_end_date(select_recent_users, days_supply):
-    assert select_recent_users(",60", f"2018-02-01,{days_supply}", ",7") == [0, 1]
+def test_invalid_days_supply_is_refused_beside_a_valid_end_date(select_recent_users):
+    with pytest.raises(LoadError, match="column 'days_supply': 'NULL' is not a number"):
+        select_recent_users("2018-02-01,NULL")
 
 
 def test_empty_drug_exposure_does_not_replace_drug_era(tmp_path):
@@ -326,29 +303,7 @@ SOURCE_VALUE_LINES = [
 
 
 @pytest.mark.parametrize("range_low", ["", "100"])
-def test_source_value_with_its_own_concept_is_no_label(tmp_path, monkeypatch, range_low):
+def test_source_value_with_a_phrase_is_no_label(tmp_path, monkeypatch, range_low):
     monkeypatch.setitem(TABLES, "measurement", SOURCE_VALUE_LINES)
     rows = [*SOURCE_VALUE_LINES[1:], f"1,2,2018-05-01,190,{range_low},Total cholesterol"]
     assert load_export(tmp_path, measurement=rows)("has_code(measurements, '2')") == [1]
-
-
-@pytest.mark.parametrize(
-    "prefixes",
-    [
-        ["1,,2018-05-01,190"],
-        ["1,0,2018-05-01,190"],
-        ["1,-1,2018-05-01,190"],
-        ["1,4,2018-05-01,190"],  # The concept of the other rows.
-        ["1,3,2018-05-01,190"],  # Their count.
-        ["1,2,2018-05-01,415"],  # Their sum.
-        ["1,2,,190"],
-        [",2,2018-05-01,190"],
-        ["1,2,2018-05-01,190", "2,1,2018-05-01,190"],
-        ["1,2,2018-05-01,190", "2,,2018-05-01,190"],
-    ],
-)
-def test_source_value_of_a_possible_summary_row_is_refused(tmp_path, prefixes):
-    text = "\n".join([*SOURCE_VALUE_LINES, *(f"{it},,Total tests" for it in prefixes), ""])
-    sql = "SELECT person_id AS id, count(*) AS x FROM t GROUP BY 1"
-    with pytest.raises(LoadError, match="summary row"):
-        load_query(tmp_path, sql, {"t.csv": text}, ())

@@ -7,6 +7,7 @@ import pyarrow as pa
 from stickystats.store.ingest.parquet_source import ParquetSource
 from stickystats.store.options import LoadOptions
 from tests.support.loading import write_csv, write_parquet
+from tests.support.queries import TEXT, format_table
 
 # Prints the anonymous memory, in KiB, after each file in `argv` has been staged for the query.
 STAGING_SCRIPT = """
@@ -15,8 +16,10 @@ from pathlib import Path
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.options import LoadOptions
 
-sql_file, *paths = map(Path, sys.argv[1:])
-options = LoadOptions(sql_file=sql_file, memory_limit_bytes=256 << 20, threads=4)
+sql_file, inputs_file, *paths = map(Path, sys.argv[1:])
+options = LoadOptions(
+    sql_file=sql_file, inputs_file=inputs_file, memory_limit_bytes=256 << 20, threads=4
+)
 for path in paths:
     with open_sources([path], None, options, Path(tempfile.mkdtemp(dir=sql_file.parent))):
         print(re.search(r"RssAnon:\\s+(\\d+)", Path("/proc/self/status").read_text())[1])
@@ -38,6 +41,8 @@ def test_read_buffers_of_a_wide_file_share_the_memory_limit(tmp_path):
 
 def test_staging_leaves_half_of_the_memory_limit_to_the_query(tmp_path):
     paths = [write_csv(tmp_path, "SELECT count(*) FROM t", "query.sql")]
+    inputs = format_table("t", **{f"x{index}": TEXT for index in range(12)})
+    paths.append(write_csv(tmp_path, inputs, "inputs.toml"))
     for row_count in (10, 500_000):
         texts = pa.array(np.random.default_rng(0).random(row_count)).cast(pa.string())
         columns = dict.fromkeys((f"x{index}" for index in range(12)), texts)

@@ -42,7 +42,8 @@ def test_sources_respect_the_code_limit(tmp_path, is_query):
     options = LoadOptions(
         sql_file=sql_file if is_query else None, threads=4, memory_limit_bytes=256 << 20
     )
-    with open_sources([path], create_schema('type = "codes"'), options, tmp_path) as (sources, _):
+    schema = create_schema('type = "codes", pattern = "[0-9]+"')
+    with open_sources([path], schema, options, tmp_path) as (sources, _):
         row_counts = [batch.table.num_rows for batch in sources[0].read_batches(["id", "x"])]
     assert sum(row_counts) == 3000
     assert max(row_counts) * len(CODES) <= 1.5 * get_batch_limits(options, 2).code_count

@@ -1,25 +1,14 @@
-"""Headers, months, bounds and codes that must not be misread without an error."""
+"""Headers, bounds and codes that must not be misread without an error."""
 
 import math
 from contextlib import suppress
 from statistics import NormalDist
 
-import pytest
-
 from stickystats.query.schema import parse_schema
 from stickystats.store.ingest.draft.schema import draft_schema
-from stickystats.store.options import LoadError, LoadOptions
-from tests.support.loading import create_schema, read_values, write_csv
-
-
-def load_query(directory, sql, contents_by_name):
-    """Return the integer column `x` of the result of `sql`."""
-    (export_directory := directory / "export").mkdir()
-    for name, content in contents_by_name.items():
-        write_csv(export_directory, content, name)
-    (sql_file := directory / "query.sql").write_text(sql)
-    schema = create_schema('type = "integer", min = 0, max = 100')
-    return read_values(export_directory, schema, LoadOptions(sql_file=sql_file))
+from stickystats.store.options import LoadError
+from tests.support.loading import write_csv
+from tests.support.queries import IDENTIFIER, IGNORED, TEXT, format_table, load_query
 
 
 def draft_column(directory, values):
@@ -34,19 +23,10 @@ def test_reordered_second_header_is_not_read_as_a_row(tmp_path):
         "person.csv": "id,age\nPT001,50\nPT002,60\n",
         "claims.csv": "id,dx1\nPT001,E11.9\ndx1,id\nE11.9,PT002\n",
     }
+    inputs = format_table("person", id=IDENTIFIER, age=IGNORED)
+    inputs += format_table("claims", id=IDENTIFIER, dx1=TEXT)
     with suppress(LoadError):  # A refusal is also correct.
-        assert load_query(tmp_path, sql, files) == [2]
-
-
-@pytest.mark.parametrize(
-    ("newer_month", "older_month"),
-    [("JAN2024", "MAR2023"), ("01/24", "03/23"), ("2024m10", "2024m9")],
-)
-def test_months_are_not_ordered_as_text(tmp_path, newer_month, older_month):
-    sql = "SELECT id, arg_max(result, period) AS x FROM labs GROUP BY id"
-    files = {"labs.csv": f"id,period,result\n1,{newer_month},9\n1,{older_month},5\n"}
-    with suppress(LoadError):  # A refusal is also correct.
-        assert load_query(tmp_path, sql, files) == [9]
+        assert load_query(tmp_path, sql, files, inputs) == [2]
 
 
 def test_draft_warns_of_a_missing_value_code_in_a_skewed_column(tmp_path):

@@ -66,6 +66,10 @@ def _create_load_options(
         Path | None,
         _create_option("--sql", "FILE", "A DuckDB query over the PATHs, or files that it names."),
     ] = None,
+    inputs_file: Annotated[
+        Path | None,
+        _create_option("--inputs", "FILE", "Declares the query's tables; see `schema draft`."),
+    ] = None,
     delimiter: Annotated[
         str | None, _create_option("--delimiter", "CHARACTER", "CSV field separator, or 'tab'.")
     ] = None,
@@ -99,6 +103,7 @@ def _create_load_options(
         exact_spelling_columns=tuple(exact_spelling_columns or ()),
         key_pattern=key_pattern,
         sql_file=sql_file,
+        inputs_file=inputs_file,
         delimiter="\t" if delimiter in ("tab", "\\t") else delimiter,
         encoding=encoding,
         threads=thread_count,
@@ -135,6 +140,12 @@ def _unwind_on_signal() -> Iterator[None]:
 def add_load_options(command: Command) -> Command:
     """Replace the `options: LoadOptions` parameter of a command by one flag per field."""
     return expand_parameters(_unwind_on_signal()(command), {"options": _create_load_options})
+
+
+def add_draft_options(command: Command) -> Command:
+    """As `add_load_options`, but without `--inputs`, which `schema draft` defines as a flag."""
+    factories = {"options": _create_load_options}
+    return expand_parameters(_unwind_on_signal()(command), factories, ["inputs_file"])
 
 
 class ProgressBars:

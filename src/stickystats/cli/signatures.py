@@ -2,16 +2,30 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import is_dataclass
 from typing import Any
 
 Command = Callable[..., None]
 
 
-def expand_parameters(command: Command, factories: Mapping[str, Callable[..., object]]) -> Command:
-    """Replace each parameter in `factories` by those of its factory, which builds its value."""
-    groups = {name: inspect.signature(factory).parameters for name, factory in factories.items()}
+def expand_parameters(
+    command: Command,
+    factories: Mapping[str, Callable[..., object]],
+    omitted_names: Collection[str] = (),
+) -> Command:
+    """Replace each parameter in `factories` by those of its factory, which builds its value.
+
+    A factory's parameters in `omitted_names` keep their defaults.
+    """
+    groups = {
+        name: {
+            field: parameter
+            for field, parameter in inspect.signature(factory).parameters.items()
+            if field not in omitted_names
+        }
+        for name, factory in factories.items()
+    }
     parameters = [
         expanded.replace(kind=inspect.Parameter.KEYWORD_ONLY)
         for name, parameter in inspect.signature(command).parameters.items()

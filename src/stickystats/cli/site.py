@@ -129,7 +129,7 @@ def validate_sources(
     ] = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Run every check of `site publish`, list every problem by column, and store nothing."""
+    """Run every check of `site publish`, list problems or profile each column; store nothing."""
     from stickystats.store.ingest import load as ingest
 
     with show_progress() as progress:
@@ -254,9 +254,9 @@ def _warn_of_doubtful_values(report: "LoadReport") -> None:
 
 def _print_load_report(report: "LoadReport") -> None:
     _warn_of_doubtful_values(report)
-    rows: list[list[str | int]] = [
-        [column, null_count, report.invalid_counts.get(column, 0)]
-        for column, null_count in report.null_counts.items()
+    rows = [
+        [column, f"{count:,} ({count / max(1, report.row_count):.1%})", report.profiles[column]]
+        for column, count in report.null_counts.items()
     ]
-    print_table(["column", "null or empty", "invalid, loaded as null"], rows, text_count=1)
+    print_table(["column", "null or empty", "range or most common values"], rows, text_count=3)
     print(f"\nValid: {report.row_count:,} rows.")

@@ -3,20 +3,18 @@
 A refused or failed operation raises RpcError, and an invalid argument or source ValueError.
 """
 
-import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
-from itertools import groupby
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, get_args
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.query.schema import Schema, decode_schema
+from stickystats.query.schema import decode_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
@@ -31,7 +29,7 @@ from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
-from stickystats.store.options import CodeMarkers, LoadError, LoadOptions, ProgressCallback
+from stickystats.store.options import LoadOptions, ProgressCallback
 
 if TYPE_CHECKING:
     from stickystats.store.ingest.load import LoadReport
@@ -73,33 +71,30 @@ def publish_snapshot(
 ) -> Publication:
     """Bind `snapshot` to the rows of `sources`, and return once new requests use it.
 
-    If the rows are far fewer or older than the current snapshot's, `confirm_refresh` is called with
-    that reason before anything changes, and cancels the publication by raising.
+    If there are no rows, or far fewer or older ones than the current snapshot's, `confirm_refresh`
+    is called with that reason before anything changes, and cancels the publication by raising.
     Unless `is_unwatched`, some replica must be able to read `sources`.
     An earlier snapshot whose rows were lost only gets them back, unless `makes_current` is set.
     With `retire_previous` alone, it raises ValueError.
     """
+    from stickystats.store.ingest.load import load_snapshot  # Only loading needs Arrow.
+
     check_snapshot_id(snapshot)
     as_of = None if as_of is None else _normalize_date(as_of)
     with StewardClient(site_directory, timeout_s) as client:
         status = client.call_leader(methods.GetDataset(dataset))
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
-        candidates = _list_load_options(options or LoadOptions(), snapshot in status.snapshots)
+        is_rebinding = snapshot in status.snapshots
+        options = msgspec.structs.replace(
+            options or LoadOptions(), is_rebinding=is_rebinding, limits_row_codes=not is_rebinding
+        )
         with create_build_directory(client, Path(site_directory), dataset) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
-            report = _load_accepted_rows(
-                schema,
-                paths,
-                store_directory,
-                candidates,
-                on_load_progress,
-                lambda it: client.call_leader(
-                    methods.CheckPublish(StoreKey(dataset, snapshot, it))
-                ),
-            )
+            _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
             key = StoreKey(dataset, snapshot, report.fingerprint)
+            client.call_leader(methods.CheckPublish(key))
             on_progress = on_upload_progress or (lambda *_: None)
             upload_store = partial(
                 client.upload_store, store_directory, key, status.erasure_count, on_progress
@@ -138,7 +133,6 @@ def publish_snapshot(
         event_number = _submit_publication(client, command, check_refresh)
         erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}
         client.wait_for_coordinator(event_number, f"snapshot {snapshot}", erase_failures)
-    is_rebinding = snapshot in status.snapshots
     source_hosts = [item.host for item in source_reports if item.has_all_sources()]
     return Publication(
         report,
@@ -231,55 +225,6 @@ def read_ledger(
         yield from client.read_ledger()
 
 
-def _load_accepted_rows(
-    schema: Schema,
-    paths: list[Path],
-    store_directory: Path,
-    candidates: list[LoadOptions],
-    on_progress: ProgressCallback | None,
-    check_fingerprint: Callable[[bytes], object],
-) -> "LoadReport":
-    """Load with each of `candidates` until `check_fingerprint` passes, or raise the first error."""
-    from stickystats.store.ingest.load import (
-        load_snapshot,  # Imports Arrow, which nothing else needs.
-    )
-
-    code_names = {column.name for column in schema.columns if column.type == "codes"}
-    errors: list[Exception] = []
-    for _, group in groupby(candidates, lambda it: it.detects_csv_types):
-        for options in group:
-            try:
-                _, report = load_snapshot(schema, paths, store_directory, options, on_progress)
-            except LoadError as error:
-                errors.append(error)
-                break
-            try:
-                check_fingerprint(report.fingerprint)
-                return report
-            except RpcError as error:
-                errors.append(error)
-            shutil.rmtree(store_directory)
-            if code_names.isdisjoint(report.invalid_counts):  # Other markers give the same rows.
-                break
-    raise errors[0]
-
-
-def _list_load_options(options: LoadOptions, is_bound: bool) -> list[LoadOptions]:
-    """Return the options to try, until the rows match the binding of the snapshot id.
-
-    The version that bound the id may have had no limit on a row's codes, and fewer spelling rules.
-    """
-    if not is_bound:
-        return [msgspec.structs.replace(options, limits_row_codes=True, rebinding_markers=None)]
-    return [
-        msgspec.structs.replace(
-            options, limits_row_codes=False, rebinding_markers=markers, detects_csv_types=is_typed
-        )
-        for is_typed in ([False, True] if options.sql_file else [False])
-        for markers in (get_args(CodeMarkers) if options.invalid == "null" else ["none"])
-    ]
-
-
 def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> bool:
     """Return whether `key` is of an earlier snapshot whose rows may have been lost."""
     bound = status.snapshots.get(key.snapshot)
@@ -330,7 +275,9 @@ def _list_refresh_doubts(
 ) -> list[str]:
     """Return the signs of a truncated or outdated export."""
     name = status.current_snapshot
-    if name is None or name == key.snapshot:
+    if name is None:
+        return ["has no rows"] * (row_count == 0)
+    if name == key.snapshot:
         return []
     current = status.snapshots[name]
     doubts = []

@@ -9,8 +9,6 @@ import msgspec
 
 DateOrder = Literal["dmy", "mdy", "ymd"]
 DecimalSeparator = Literal[".", ","]
-# Whose markers of a missing code `--invalid null` removes. Version 0.3.0 removed none from a list.
-CodeMarkers = Literal["current", "0.5.0", "0.3.0", "none"]
 
 
 class LoadError(ValueError):
@@ -25,6 +23,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     key_pattern: str | None = None  # --key-pattern
     invalid: Literal["error", "null"] = "error"  # --invalid
     sql_file: Path | None = None  # --sql
+    inputs_file: Path | None = None  # --inputs
     delimiter: str | None = None  # --delimiter
     quoting: Literal["double", "none"] | None = None  # --quoting
     decimal_separator: DecimalSeparator | None = None  # --decimal-separator
@@ -33,12 +32,12 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     threads: int = min(4, os.cpu_count() or 1)  # --threads
     memory_limit_bytes: int = 2 << 30  # --memory-limit
     limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
-    # Set only for a snapshot id that is already bound. Spellings, titles, totals and uses of text
-    # are then accepted, as an earlier version may have done. The caller checks the fingerprint.
-    rebinding_markers: CodeMarkers | None = None
-    detects_csv_types: bool = False  # For a bound id: a query gets typed columns, as in 0.3.0.
+    # For a snapshot id that is already bound, whose fingerprint replaces the validation of codes.
+    is_rebinding: bool = False
 
     def __post_init__(self) -> None:
+        if self.inputs_file is not None and self.sql_file is None:
+            raise LoadError("--inputs declares the tables of a query, so it requires --sql")
         if self.threads < 1:
             raise LoadError(f"--threads must be at least 1, not {self.threads}")
         if self.memory_limit_bytes < 256 << 20:

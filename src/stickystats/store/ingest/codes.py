@@ -60,7 +60,7 @@ class CodeParser:
         self._column = column
         self._null_tokens = conventions.null_tokens
         # The version that bound a snapshot id may have accepted more. Its fingerprint decides.
-        self._is_rebinding = options is not None and options.rebinding_markers is not None
+        self._is_rebinding = options is not None and options.is_rebinding
         self._removes_invalid = options is not None and options.invalid == "null"
         self._match_plain_code = get_plain_code_matcher(column)
 

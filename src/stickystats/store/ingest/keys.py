@@ -2,7 +2,6 @@
 
 from collections import Counter
 from dataclasses import dataclass
-from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -116,32 +115,3 @@ def _convert_keys(array: pa.Array) -> pa.Array:
     if pc.match_substring(keys, ".0").true_count:
         keys = pc.replace_substring_regex(keys, r"^(-?\d+)\.0+$", r"\1")
     return keys
-
-
-BYTES_LITERAL = r"^b'(.*)'$"  # pandas writes the undecoded text of a SAS file like this.
-# Each rule is an RE2 expression and its replacement.
-_SPELLING_RULES = (
-    (BYTES_LITERAL, r"\1"),
-    (r"^[+'\"={]+|['\"}]+$|[\pZ\pC]", ""),  # Quotes, braces, spaces and invisible characters.
-    (r"^(\w{8})-(\w{4})-(\w{4})-(\w{4})-(\w{12})$", r"\1\2\3\4\5"),  # A GUID's hyphens.
-    (r"^(\d{3})-(\d{2,3})-(\d{4})$", r"\1\2\3"),  # Those of a social security or NHS number.
-    (r"^(\d{1,3}),(\d{3})(?:,(\d{3}))?(?:,(\d{3}))?$", r"\1\2\3\4"),  # Thousands separators.
-    (r"^(\D*)0+(\d)", r"\1\2"),  # Leading zeros.
-)
-# R writes 100000 as 1e+05, and Java writes 10000000.0 as 1.0E7. The key 1e5 may be hexadecimal.
-_EXPONENT_KEY = r"^\d(\.\d+[eE]\+?|[eE]\+)\d\d?$"
-
-
-def fold_keys(keys: pa.Array) -> pa.Array:
-    if pc.string_is_ascii(keys).false_count:
-        keys = pc.utf8_normalize(keys, "NFKD")
-    keys = pc.utf8_lower(keys)
-    has_exponent = pc.match_substring_regex(keys, _EXPONENT_KEY)
-    if has_exponent.true_count:
-        numbers = [f"{Decimal(key).normalize():f}" for key in keys.filter(has_exponent).to_pylist()]
-        keys = pc.replace_with_mask(keys, has_exponent, pa.array(numbers))
-    for pattern, replacement in _SPELLING_RULES:
-        is_match = pc.match_substring_regex(keys, pattern)
-        if is_match.true_count:
-            keys = pc.replace_substring_regex(keys, pattern, replacement)
-    return pc.utf8_rpad(keys, 1)  # The hash needs non-empty text.

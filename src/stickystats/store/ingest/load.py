@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from stickystats.protocol.source_file import SourceFile
 from stickystats.query.schema import Schema
 from stickystats.store.build.creation import create_store
 from stickystats.store.ingest.fingerprint import compute_fingerprint
+from stickystats.store.ingest.profiles import describe_values
 from stickystats.store.ingest.readers import open_sources
 from stickystats.store.ingest.table import NormalizedTable, build_table
 from stickystats.store.manifest import Manifest
@@ -32,6 +34,8 @@ class LoadReport(msgspec.Struct, frozen=True):
     null_counts: dict[str, int]  # Per column; for a codes column, rows without codes.
     invalid_counts: dict[str, int]  # Per column with any: values removed by `invalid="null"`.
     rare_counts: dict[str, int]  # Per column with any: values loaded as its `rare_value`.
+    # Per column, its range or its most common values. Only `validate_sources` computes these.
+    profiles: dict[str, str] = {}
 
 
 def validate_sources(
@@ -43,14 +47,15 @@ def validate_sources(
 ) -> LoadReport:
     """Run every check of a load without writing a store. Raises LoadError."""
     with _create_work_directory(temporary_directory) as work_directory:
-        _, report = _read_sources(
+        table, report = _read_sources(
             schema,
             sources,
             work_directory,
             options or LoadOptions(),
             on_progress or ignore_progress,
         )
-        return report
+        profiles = {column.name: describe_values(table, column) for column in schema.columns}
+        return msgspec.structs.replace(report, profiles=profiles)
 
 
 def load_snapshot(
@@ -101,14 +106,15 @@ def _read_sources(
         if SourceMonitor(source_files).check() is not False:
             raise LoadError("a source file changed during the load; retry when it is complete")
         fingerprint = compute_fingerprint(table, options.threads, on_progress)
-    invalid_counts = dict(table.invalid_counts)
+    invalid_counts, rare_counts = Counter(table.invalid_counts), Counter(table.rare_counts)
     for source in sources:
-        invalid_counts |= source.get_invalid_counts()
+        invalid_counts.update(source.get_invalid_counts())
+        rare_counts.update(source.get_rare_counts())
     return table, LoadReport(
         table.row_count,
         fingerprint,
         source_files,
         table.null_counts,
-        invalid_counts,
-        table.rare_counts,
+        dict(invalid_counts),
+        dict(rare_counts),
     )

@@ -41,12 +41,14 @@ class ProblemLog(dict[tuple[str | None, str], Problem]):
 class InvalidSource(LoadError):
     """The sources were read, and have `problems`."""
 
-    def __init__(self, problems: Iterable[Problem], column_names: Sequence[str]) -> None:
+    def __init__(
+        self, problems: Iterable[Problem], column_names: Sequence[str], advice: str = ""
+    ) -> None:
         ranks = {name: rank for rank, name in enumerate([None, *column_names])}
         self.problems = sorted(problems, key=lambda problem: ranks.get(problem.column_name, 0))
         lines = _format_problems(self.problems)
         heading = [f"the sources have {len(lines)} problems:"] if len(lines) > 1 else []
-        super().__init__("\n".join(heading + lines))
+        super().__init__("\n".join(heading + lines + [advice] * bool(advice)))
 
 
 def quote_value(text: str) -> str:

@@ -11,8 +11,7 @@ from stickystats.store.ingest.files import open_file
 from stickystats.store.ingest.nulls import check_null_columns
 from stickystats.store.ingest.source import (
     Source,
-    find_header_conflict,
-    find_headers,
+    check_header_conflicts,
     get_required_names,
 )
 from stickystats.store.ingest.sql.source import SqlSource
@@ -32,7 +31,6 @@ def open_sources(
         with contextlib.closing(sql):
             source_files = describe_sources(sql.monitored_paths, sql.monitored_patterns)
             sql.execute_query()
-            check_null_columns(options, [*sql.input_column_names, *sql.column_names], key)
             yield [sql], source_files
     elif paths:
         source_files = describe_sources(paths)
@@ -43,12 +41,7 @@ def open_sources(
         )
         sources = [open_file(path, hints, key, options) for path in list_data_files(paths)]
         check_null_columns(options, (name for it in sources for name in it.column_names), key)
-        for name in get_required_names(schema) if schema else ():
-            matches = (find_headers(source, name) for source in sources)
-            if error := find_header_conflict(
-                name, [it[0] for it in matches if len(it) == 1], options
-            ):
-                raise LoadError(error)
+        check_header_conflicts(sources, get_required_names(schema) if schema else ())
         yield sources, source_files
     else:
         raise LoadError("no source: pass Parquet or CSV files, a directory, or --sql")

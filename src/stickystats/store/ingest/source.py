@@ -14,7 +14,7 @@ from stickystats.query.schema import Column, Schema
 from stickystats.store.ingest.arrays import is_list_type, is_text_type
 from stickystats.store.ingest.spelling import fold_name, have_conflicting_symbols
 from stickystats.store.ingest.values import Conventions
-from stickystats.store.options import LoadOptions
+from stickystats.store.options import LoadError, LoadOptions
 
 MAX_BATCH_ROWS = 1 << 18
 WORKING_BYTES_PER_CODE = 48
@@ -51,6 +51,10 @@ class Source(abc.ABC):
 
     def get_invalid_counts(self) -> dict[str, int]:
         """Return how many invalid values the source itself replaced with null, by their origin."""
+        return {}
+
+    def get_rare_counts(self) -> dict[str, int]:
+        """Return how many values the source itself replaced with a `rare_value`, by origin."""
         return {}
 
     def locate_records(self, record_indexes: Collection[int]) -> dict[int, str]:
@@ -125,22 +129,26 @@ def find_headers(source: Source, name: str) -> list[str]:
     ]
 
 
-def find_header_conflict(name: str, headers: Collection[str], options: LoadOptions) -> str | None:
-    """Return an error if the `headers` that match `name` in several files are different columns."""
-    if options.rebinding_markers is not None or not have_conflicting_symbols(*headers):
-        return None
-    return (
-        f"column {name!r} matches the headers {sorted(set(headers))}, whose symbols differ; "
-        "if they are one column, give it one header in every file"
-    )
+def check_header_conflicts(sources: Collection[Source], names: Iterable[str]) -> None:
+    """Raise LoadError if one of `names` matches different columns in two of `sources`."""
+    for name in names:
+        matches = (find_headers(source, name) for source in sources)
+        headers = {found[0] for found in matches if len(found) == 1}
+        if have_conflicting_symbols(*headers):
+            raise LoadError(
+                f"column {name!r} matches the headers {sorted(headers)}, whose symbols differ; "
+                "if they are one column, give it one header in every file"
+            )
 
 
-def match_columns(source: Source, schema: Schema) -> tuple[dict[str, str], list[str]]:
-    """Map the key's and each column's name to its name in `source`. Also return the errors."""
+def match_columns(
+    source: Source, required_names: Iterable[str]
+) -> tuple[dict[str, str], list[str]]:
+    """Map each of `required_names` to its header in `source`. Also return the errors."""
     names = {}
     errors = []
     missing = []
-    for name in get_required_names(schema):
+    for name in required_names:
         matches = find_headers(source, name)
         if len(matches) > 1:
             errors.append(f"{source.name}: column {name!r} appears more than once: {matches}")

@@ -28,7 +28,7 @@ from stickystats.store.ingest.columns import (
 from stickystats.store.ingest.conventions import infer_conventions
 from stickystats.store.ingest.key_formats import KeyChunk, find_format_problems
 from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
-from stickystats.store.ingest.source import Source, SourceBatch, match_columns
+from stickystats.store.ingest.source import Source, SourceBatch, get_required_names, match_columns
 from stickystats.store.ingest.summary_labels import find_summary_problems, list_label_columns
 from stickystats.store.ingest.values import OUT_OF_RANGE, UNDECLARED_VALUE
 from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
@@ -273,7 +273,7 @@ def _iterate_tasks(
 ) -> Iterator[_Task]:
     cache_size = options.memory_limit_bytes // 8 // BYTES_PER_CACHED_VALUE // len(schema.columns)
     for source in sources:
-        names, errors = match_columns(source, schema)
+        names, errors = match_columns(source, get_required_names(schema))
         normalizers: dict[str, ScalarNormalizer | CodesNormalizer] = {}
         try:
             headers = {it: names[it.name] for it in schema.columns if it.name in names}

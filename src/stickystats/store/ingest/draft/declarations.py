@@ -6,7 +6,6 @@ any row needs it. A value outside the bounds stops a load until the steward deci
 """
 
 import datetime
-import json
 import math
 import re
 from bisect import bisect_left
@@ -22,7 +21,8 @@ from stickystats.query.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
 from stickystats.store.ingest import spelling, values
 from stickystats.store.ingest.spelling import ParseError
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
-from stickystats.store.options import LoadOptions
+from stickystats.store.ingest.toml_text import quote_string
+from stickystats.store.options import DecimalSeparator, LoadOptions
 
 MAX_CATEGORY_VALUES = 300
 MAX_DRAFT_SCALE = 3
@@ -30,6 +30,8 @@ MAX_TAIL_RANK = 100
 MAX_STRAY_WORD_SHARE = 0.05  # Of distinct values. With more, the column may be a category.
 RARE_VALUE = "(rare)"
 
+# "None" marks a missing number, but beside "Mild" it is a value, and so is "-" beside "+".
+_CATEGORY_VALUE_TOKENS = ("none", "-", "--", "?", ".", "n/a")
 _NULLABLE_FIELD = "nullable = true"
 
 Value = TypeVar("Value", Decimal, int)
@@ -37,10 +39,6 @@ Value = TypeVar("Value", Decimal, int)
 
 class NoDeclaration(Exception):
     """The reason why a column is left out of the draft."""
-
-
-def quote_string(text: str) -> str:
-    return json.dumps(text, ensure_ascii=False).replace("\x7f", "\\u007f")
 
 
 def declare_codes(vocabulary: Collection[str], column_type: str = "codes") -> str:
@@ -81,6 +79,42 @@ def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions
     return _format_fields([fields] + [_NULLABLE_FIELD] * is_nullable)
 
 
+def is_scalar_text(text: str) -> bool:
+    return text.lower() in spelling.BOOLEANS or spelling.is_number_or_date(text)
+
+
+def find_category_tokens(tokens: Collection[str], other_values: Collection[str]) -> set[str]:
+    """Return the usual null `tokens` that may be values of a category with `other_values`."""
+    # "Na" beside "Ca", and "NA" beside "EU", are abbreviations.
+    has_abbreviation = any(len(text) == 2 and text.isalpha() for text in other_values)
+    return {
+        text
+        for text in tokens
+        if text.lower() in _CATEGORY_VALUE_TOKENS or (has_abbreviation and text.lower() == "na")
+    }
+
+
+def read_numbers(texts: Collection[str], separator: DecimalSeparator | None) -> dict[str, Decimal]:
+    """Each of `texts` is a number. Without `separator`, it is a point unless they prove a comma."""
+    separator = separator or ("," if spelling.find_decimal_separators(texts) == {","} else ".")
+    return {
+        text: readings.get(separator, next(iter(readings.values())))
+        for text, readings in zip(texts, map(spelling.parse_number, texts), strict=True)
+    }
+
+
+def merge_spellings(counts: Counter[str]) -> Counter[str]:
+    """Count each category value under its most common spelling."""
+    totals: Counter[str] = Counter()
+    spellings: dict[str, str] = {}
+    for text, count in counts.most_common():
+        folded = values.fold_category_value(text)
+        totals[
+            spellings.setdefault(folded, text if folded == spelling.fold_case(text) else folded)
+        ] += count
+    return totals
+
+
 def _format_fields(fields: list[str]) -> str:
     return f"{{ {', '.join(fields)} }}"
 
@@ -114,12 +148,9 @@ def _extrapolate_tail(numbers: Counter[Decimal]) -> int:
 
 
 def _declare_number(counts: Counter[str], options: LoadOptions) -> str:
-    separators = spelling.find_decimal_separators(counts)
-    separator = options.decimal_separator or ("," if separators == {","} else ".")
     numbers: Counter[Decimal] = Counter()
-    for text, count in counts.items():
-        readings = spelling.parse_number(text)
-        numbers[readings.get(separator, next(iter(readings.values())))] += count
+    for text, number in read_numbers(counts, options.decimal_separator).items():
+        numbers[number] += counts[text]
     place_count = max(-int(number.normalize().as_tuple().exponent) for number in numbers)
     scale = max(0, min(MAX_DRAFT_SCALE, place_count))
     low, high = _get_inner_range(numbers)
@@ -155,13 +186,7 @@ def _declare_date(counts: Counter[str], options: LoadOptions) -> str:
 
 
 def _declare_category(counts: Counter[str]) -> str:
-    totals: Counter[str] = Counter()
-    spellings: dict[str, str] = {}
-    for text, count in counts.most_common():
-        folded = values.fold_category_value(text)
-        totals[
-            spellings.setdefault(folded, text if folded == spelling.fold_case(text) else folded)
-        ] += count
+    totals = merge_spellings(counts)
     declared = sorted(
         text
         for text, count in totals.items()

@@ -17,6 +17,7 @@ _PERSON_IDENTIFIER = re.compile(
     rf"(\w+_)?(({_PERSON}|nhs|medical_record)_?({_SUFFIX}|code)|(mrn|empi|ssn)(_?({_SUFFIX}))?)"
     r"|patient|person|subject|participant|seqn|pid|uniquepid"
 )
+_PERSON_TABLE = re.compile(rf"({_PERSON}|demographic)s?|people")
 _ROW_IDENTIFIER = re.compile(r"((record|study)_?)?id|guid|uuid")
 _OTHER_IDENTIFIER = re.compile(rf"(\w+_)?({_SUFFIX}|csn|npi|account|accession)")
 _CONTACT_DETAIL = re.compile(
@@ -39,13 +40,26 @@ def find_person_columns(counts_by_name: Mapping[str, Counter[str]]) -> list[str]
     ]
 
 
+def is_person_table(table_name: str) -> bool:
+    return _matches_name(_PERSON_TABLE, table_name)
+
+
+def is_key_name(name: str, counts: Counter[str]) -> bool:
+    """Return whether the column `name` identifies a person or a row."""
+    return bool(find_person_columns({name: counts})) or _matches_name(_ROW_IDENTIFIER, name)
+
+
+def is_identifier_name(name: str) -> bool:
+    return _matches_name(_OTHER_IDENTIFIER, name) or _matches_name(_ROW_IDENTIFIER, name)
+
+
 def is_identifier(name: str, counts: Counter[str]) -> bool:
     """Return whether a column's name or values suggest that it identifies persons or events."""
     if _matches_name(_PERSON_IDENTIFIER, name) or _matches_name(_CONTACT_DETAIL, name):
         return True
     values = Counter({text: count for text, count in counts.items() if text})
     rare_count = sum(count for count in values.values() if count < MIN_PUBLIC_COUNT)
-    if _matches_name(_OTHER_IDENTIFIER, name) or _matches_name(_ROW_IDENTIFIER, name):
+    if is_identifier_name(name):
         # `admission_type_id` has a few values, each in many rows.
         return 2 * rare_count > values.total() or len(values) ** 2 > values.total()
     if all(map(parse_date, values)):

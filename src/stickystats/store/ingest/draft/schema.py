@@ -22,7 +22,8 @@ from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, encode_dictionary, is_list_type
 from stickystats.store.ingest.codes import CODE_SEPARATOR, ROW_LIMIT_KINDS, UNIQUE_CODE_DIVISOR
 from stickystats.store.ingest.draft import declarations, identifiers
-from stickystats.store.ingest.draft.declarations import NoDeclaration, quote_string
+from stickystats.store.ingest.draft.declarations import NoDeclaration
+from stickystats.store.ingest.draft.inputs import draft_inputs, write_inputs_file
 from stickystats.store.ingest.load import validate_sources
 from stickystats.store.ingest.nulls import AMBIGUOUS_TOKEN, get_null_tokens
 from stickystats.store.ingest.problems import InvalidSource, Problem, quote_token
@@ -31,15 +32,13 @@ from stickystats.store.ingest.source import Source, find_headers
 from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.summary_labels import SUMMARY_LABEL
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
+from stickystats.store.ingest.toml_text import format_key, quote_string
 from stickystats.store.ingest.values import OUT_OF_RANGE
 from stickystats.store.options import LoadError, LoadOptions
 
 MAX_SAMPLE_ROWS = 200_000
 MIN_SAMPLE_VALUES = 100  # Per column. Later rows join the sample until a column has these.
 MAX_NAME_LENGTH = 128
-
-# "None" marks a missing number, but beside "Mild" it is a value, and so is "-" beside "+".
-_CATEGORY_VALUE_TOKENS = ("none", "-", "--", "?", ".", "n/a")
 
 _HEADER = f"""\
 # A draft: review every line, then check it with `stickystats site validate`.
@@ -54,6 +53,10 @@ _OUTLIER_WARNING = (
     "a load will fail: a few values are outside the drafted bounds. If they are real, widen the "
     "bounds to what is plausible for any hospital. If they are errors or mark a missing value, "
     'declare rare_outliers = "null", or load the draft as it is with '
+)
+_DRAFTED_INPUTS_WARNING = (
+    "without --inputs, the query ran on drafted declarations; to load it with those, save the "
+    "output of `stickystats schema draft --inputs --sql QUERY PATH...`, and pass it as --inputs"
 )
 _LARGE_ROWS_WARNING = (
     f"a load will fail: some rows have more than {DEFAULT_MAX_ROW_CODES:,} codes, or more than "
@@ -92,11 +95,22 @@ def draft_schema(
 ) -> Draft:
     """Raises LoadError, also for a problem of the sources that no schema can solve."""
     options = options or LoadOptions()
-    with (
-        tempfile.TemporaryDirectory(prefix=".load-") as work_directory,
-        open_sources(sources, None, options, Path(work_directory)) as (opened_sources, _),
-    ):
-        sample = _read_sample(opened_sources)
+    with tempfile.TemporaryDirectory(prefix=".load-") as work_directory:
+        warnings = []
+        if options.sql_file and not options.inputs_file:
+            inputs = draft_inputs(sources, options)
+            options = write_inputs_file(inputs.text, Path(work_directory), options)
+            warnings = [_DRAFTED_INPUTS_WARNING, *inputs.warnings]
+        with open_sources(sources, None, options, Path(work_directory)) as (opened_sources, _):
+            sample = _read_sample(opened_sources)
+        draft = _draft_from_sample(sample, sources, options, dataset, key)
+    draft.warnings.extend(warnings)
+    return draft
+
+
+def _draft_from_sample(
+    sample: _Sample, sources: Sequence[Path], options: LoadOptions, dataset: str, key: str | None
+) -> Draft:
     key_name, profiles, warnings = _profile_persons(sample, key)
     lines: dict[str, str] = {}
     problems: list[Problem] = []
@@ -105,7 +119,8 @@ def draft_schema(
     outlier_kinds: set[tuple[str | None, str]] = set()
     while True:
         previous_lines, previous_tokens = lines, tokens
-        tokens = tuple(dict.fromkeys([*options.null_tokens, *_find_null_tokens(profiles)]))
+        found_tokens = [] if options.sql_file else _find_null_tokens(profiles)
+        tokens = tuple(dict.fromkeys([*options.null_tokens, *found_tokens]))
         load_options = msgspec.structs.replace(
             options, null_tokens=tokens, limits_row_codes=not has_large_rows
         )
@@ -321,27 +336,16 @@ def _find_null_tokens(profiles: dict[str, _Profile]) -> list[str]:
         if profile.exclusion or not candidates:
             continue
         others = profile.counts.keys() - candidates - {""}
-        if profile.is_codes or (others and all(map(_is_scalar_text, others))):
+        if profile.is_codes or (others and all(map(declarations.is_scalar_text, others))):
             for token in candidates:
                 names_by_token[token].append(name)
         else:
-            # "Na" beside "Ca", and "NA" beside "EU", are abbreviations.
-            has_abbreviation = any(len(text) == 2 and text.isalpha() for text in others)
-            category_values |= {
-                text
-                for text in candidates
-                if text.lower() in _CATEGORY_VALUE_TOKENS
-                or (has_abbreviation and text.lower() == "na")
-            }
+            category_values |= declarations.find_category_tokens(candidates, others)
     return [
         argument
         for token, names in sorted(names_by_token.items())
         for argument in ([f"{it}={token}" for it in names] if token in category_values else [token])
     ]
-
-
-def _is_scalar_text(text: str) -> bool:
-    return text.lower() in spelling.BOOLEANS or spelling.is_number_or_date(text)
 
 
 def _declare_columns(profiles: dict[str, _Profile], options: LoadOptions) -> dict[str, str]:
@@ -361,7 +365,7 @@ def _declare_columns(profiles: dict[str, _Profile], options: LoadOptions) -> dic
 
 def _declare_column(name: str, profile: _Profile, options: LoadOptions) -> str:
     """Return the column's line. `options` has the null tokens that the draft found."""
-    label = name if re.fullmatch(r"\w+", name, re.ASCII) else quote_string(name)
+    label = format_key(name)
     try:
         if profile.exclusion:
             raise NoDeclaration(profile.exclusion)

@@ -4,6 +4,8 @@ import contextlib
 import glob
 import itertools
 import os
+import re
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -11,40 +13,27 @@ from typing import TypeVar
 
 import duckdb
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
 from stickystats.store.disk_space import get_usable_bytes
 from stickystats.store.ingest.arrays import is_text_type
-from stickystats.store.ingest.csv_header import HeaderHints
-from stickystats.store.ingest.csv_source import CsvSource
-from stickystats.store.ingest.files import open_file
-from stickystats.store.ingest.source import (
-    Source,
-    SourceBatch,
-    get_batch_limits,
-    get_required_names,
-    group_batches,
-    match_columns,
-)
-from stickystats.store.ingest.spelling import fold_name
-from stickystats.store.ingest.sql import views
-from stickystats.store.ingest.sql.analysis import QueryAnalysis
-from stickystats.store.ingest.sql.cleaning import describe_key_token
-from stickystats.store.ingest.sql.column_check import check_columns
-from stickystats.store.ingest.sql.facts import InputFacts
-from stickystats.store.ingest.sql.functions import ParseFunctions
-from stickystats.store.ingest.sql.origins import InputColumn
-from stickystats.store.ingest.sql.plans import get_plans
-from stickystats.store.ingest.sql.staging import Stager
-from stickystats.store.ingest.sql.subtotals import SubtotalChecker
-from stickystats.store.ingest.sql.tokens import analyze_query, get_input_name, quote_identifier
+from stickystats.store.ingest.nulls import check_null_columns
+from stickystats.store.ingest.problems import InvalidSource
+from stickystats.store.ingest.source import Source, SourceBatch, get_batch_limits, group_batches
+from stickystats.store.ingest.sql import identifiers, views
+from stickystats.store.ingest.sql.constants import find_constant_errors
+from stickystats.store.ingest.sql.declarations import load_inputs
+from stickystats.store.ingest.sql.inputs import Input, open_declared_input, open_schema_input
+from stickystats.store.ingest.sql.staging import StagedInput, stage_inputs
+from stickystats.store.ingest.sql.tokens import load_query, quote_identifier
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadError, LoadOptions
 
 # DuckDB's own vector size. A fetch is outside its memory limit, and the rows' size is not known.
 FETCH_ROW_COUNT = 2048
 INTERRUPT_INTERVAL_S = 0.05
+
+_UNKNOWN_NAME = re.compile(r"(Binder|Catalog) Error.*(not found|does not (exist|have))")
 
 Result = TypeVar("Result")
 
@@ -53,7 +42,7 @@ class SqlSource(Source):
     """The result of the last statement in `sql_file`.
 
     DuckDB may open only the copies of `monitored_paths`, so the query cannot depend on a file that
-    the drift check does not cover.
+    the drift check does not cover. Without `schema`, `options` must have an `inputs_file`.
     """
 
     def __init__(
@@ -67,12 +56,9 @@ class SqlSource(Source):
         self.name = f"the result of {sql_file}"
         self._sql_file = sql_file
         self._options = options
-        try:
-            query = analyze_query(sql_file.read_text("utf-8-sig"))
-        except (OSError, UnicodeError) as error:
-            raise LoadError(f"cannot read --sql {sql_file}: {error}") from None
-        self._query, names = query, query.names
         self._schema = schema
+        self._query = query = load_query(sql_file)
+        self._tables = load_inputs(options.inputs_file) if options.inputs_file else None
         self.monitored_paths = [*paths, *itertools.chain(*query.files_by_view.values())]
         self.monitored_patterns = [
             os.path.join(glob.escape(os.getcwd()), pattern)
@@ -80,19 +66,10 @@ class SqlSource(Source):
             if glob.escape(pattern) != pattern
         ]
         self._names_by_file = views.list_view_names(paths)
-        self._files_by_view = query.files_by_view | views.group_by_view(self._names_by_file, names)
-        self._key_name = schema.key if schema else ""
-        self._hints = HeaderHints(
-            {*names, *(get_required_names(schema) if schema else ())},
-            key_name=self._key_name,
-            schema=schema,
-        )
+        self._inputs: list[Input] = []
+        self._staged_inputs: list[StagedInput] = []
         self._input_directory = work_directory.absolute() / "inputs"
         self._input_directory.mkdir()
-        self._stager = Stager(query, schema, options, self._input_directory)
-        self._functions = ParseFunctions(options)
-        self._conventions: dict[Column, Conventions] = {}
-        self._key_tokens: dict[str, set[str]] = {}  # By the name of the result's key.
         retained_bytes = options.memory_limit_bytes // 16 // options.threads
         self._connection = duckdb.connect(
             config={
@@ -108,138 +85,91 @@ class SqlSource(Source):
                 "autoinstall_known_extensions": False,
             }
         )
-        self._facts_cursor = self._connection.cursor()
-
-    @property
-    def input_column_names(self) -> list[str]:
-        sources = (source for view in self._stager.views.values() for source in view.sources)
-        return [name for source in sources for name in source.column_names]
 
     def execute_query(self) -> None:
         """Read the inputs and start the query, which sets `column_names`."""
-        connection = self._connection
+        self.read_inputs()
+        constants = self._query.constants
+        if errors := list(find_constant_errors(constants, self._staged_inputs, self._schema)):
+            raise LoadError("\n".join(f"--sql {self._sql_file}, {error}" for error in errors))
+        with self._translate_errors():
+            self._create_views()
+            self._call_interruptibly(self._execute_statements)
+
+    def read_inputs(self) -> None:
+        """Raises InvalidSource for values outside their declarations, or another LoadError."""
+        connection, options = self._connection, self._options
+        self._inputs = list(self._open_inputs())
+        sources = [source for item in self._inputs for source in item.sources]
+        check_null_columns(
+            options,
+            (name for source in sources for name in source.column_names),
+            self._schema.key if self._schema and self._tables is None else None,
+        )
+        self._check_files()
+        constants = {constant.text for constant in self._query.constants}
+        self._staged_inputs = stage_inputs(self._inputs, constants, options, self._input_directory)
         with self._translate_errors():
             connection.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
             connection.execute("SET allowed_directories = ?", [[str(self._input_directory)]])
-            connection.execute("SET enable_external_access = false")
-            self._create_views()
-            self._functions.register_functions(connection)
-            self._call_interruptibly(self._execute_statements)
+            connection.execute("SET enable_external_access = false; SET lock_configuration = true")
+            self._check_values()
+
+    def _open_inputs(self) -> Iterator[Input]:
+        names = self._query.names if self._tables is None else self._tables
+        files_by_view = self._query.files_by_view | views.group_by_view(self._names_by_file, names)
+        for view, files in files_by_view.items():
+            if self._tables is not None:
+                yield open_declared_input(view, files, self._tables, self._options)
+            elif self._schema is not None:
+                yield open_schema_input(view, files, self._schema, self._options)
+
+    def _list_absent_tables(self) -> list[str]:
+        present = {item.table.name.lower() for item in self._inputs}
+        return [name for name in self._tables or () if name not in present]
+
+    def _check_files(self) -> None:
+        sources_by_view: dict[str, Sequence[Source]] = {
+            name: () for name in self._list_absent_tables() if name in self._query.names
+        }
+        for item in self._inputs:
+            if item.view in self._query.names or item.view in self._query.files_by_view:
+                views.check_copies(item.view, [Path(source.name) for source in item.sources])
+                views.check_equal_contents(item.view, item.sources)
+                sources_by_view[item.view] = item.sources
+        views.check_unread_files(self._names_by_file, sources_by_view, self._options)
+
+    def _check_values(self) -> None:
+        inputs, key_name = self._staged_inputs, self._schema.key if self._schema else ""
+        problems = [problem for staged in inputs for problem in staged.problems.values()]
+        problems += identifiers.find_format_problems(inputs, key_name, self._options)
+        problems += self._call_interruptibly(
+            lambda: list(identifiers.find_reference_problems(self._connection, inputs))
+        )
+        if problems:
+            raise InvalidSource(problems, (), self._describe_declarations())
 
     def _create_views(self) -> None:
-        for view, files in self._files_by_view.items():
-            sources = [open_file(it, self._hints, self._key_name, self._options) for it in files]
-            staged = self._stager.stage_view(view, sources, view in self._query.union_views)
-            if staged.error and view in self._query.created_names:
-                del self._stager.views[view]  # The name is that of a directory of several tables.
-                continue
-            macro = quote_identifier(get_input_name(view))
-            self._connection.execute(
-                f"CREATE MACRO {macro}() AS TABLE {staged.format_query()}; "
-                f"CREATE TABLE {macro} AS FROM {macro}() LIMIT 0; "
-                f"CREATE VIEW {quote_identifier(view)} AS FROM {macro}()"
+        for staged in self._staged_inputs:
+            selections = ", ".join(
+                f"{staged.get_stored_name(column.name)} AS {quote_identifier(column.name)}"
+                for column in staged.input.table.columns
             )
+            if selections:
+                self._connection.execute(
+                    f"CREATE VIEW {quote_identifier(staged.input.view)} AS "
+                    f"SELECT {selections} FROM {staged.scan}"
+                )
 
     def _execute_statements(self) -> None:
-        connection = self._connection
-        statements = connection.extract_statements(self._query.sql)
+        statements = self._connection.extract_statements(self._query.sql)
         if not statements or statements[-1].type != duckdb.StatementType.SELECT:
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
-        staged_views = self._stager.views
-        facts = InputFacts(self._facts_cursor, staged_views)
-        analysis = QueryAnalysis(staged_views, facts, self._schema, self._options)
-        if self._options.detects_csv_types:
-            self._detect_csv_types(facts)
-        for statement in statements:
-            analysis.check_statement(get_plans(connection, statement.query, staged_views))
-            if statement is not statements[-1]:
-                self._functions.conventions = analysis.infer_parser_conventions()
-                connection.execute(statement)
-        analysis.check_null_tests()
-        result = connection.sql(statements[-1])
-        if self._options.rebinding_markers is None:
-            key_names = [self._key_name]
-            for index, name in enumerate(result.columns):
-                if fold_name(name) == fold_name(self._key_name):
-                    key_names += analysis.list_input_names(index)
-            self._check_files(analysis)
-            self._check_subtotals(analysis, key_names)
-        self._check_result(analysis, result.columns)
-        required_names = get_required_names(self._schema) if self._schema else []
-        for view in analysis.scanned_views if self._options.rebinding_markers is None else ():
-            check_columns(view, staged_views[view], self._query, required_names)
-        self._functions.conventions = analysis.infer_parser_conventions()
+        for statement in statements[:-1]:
+            self._connection.execute(statement)
+        result = self._connection.sql(statements[-1])
+        self.column_names = result.columns
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
-
-    def _detect_csv_types(self, facts: InputFacts) -> None:
-        for view, staged in self._stager.views.items():
-            if staged.error or not all(isinstance(it, CsvSource) for it in staged.sources):
-                continue
-            casts = (facts.format_detected_cast(InputColumn(view, it)) for it in staged.types)
-            self._connection.execute(
-                f"CREATE OR REPLACE VIEW {quote_identifier(view)} AS SELECT {', '.join(casts)} "
-                f"FROM {quote_identifier(get_input_name(view))}()"
-            )
-
-    def _check_subtotals(self, analysis: QueryAnalysis, key_names: list[str]) -> None:
-        if self._schema is None:  # A draft validates later, with its schema.
-            return
-        errors = []
-        for view in analysis.scanned_views:
-            staged = self._stager.views[view]
-            names = {fold_name(it): it for it in staged.types}
-            group_names = list(filter(None, map(names.get, map(fold_name, key_names))))[:1]
-            joined_keys = group_names or analysis.list_joined_names(view, key_names)
-            joined_names = group_names or analysis.list_joined_names(view)
-            errors += SubtotalChecker(
-                self._facts_cursor,
-                staged,
-                joined_keys,
-                list(dict.fromkeys(joined_keys + joined_names)),
-                analysis.get_constants(view),
-                analysis.get_constants(view, includes_partial=False),
-                analysis.list_summed_names(view),
-                self._schema,
-                self._options,
-            ).list_errors()
-        if errors:
-            raise LoadError("\n".join(errors))
-
-    def _check_files(self, analysis: QueryAnalysis) -> None:
-        sources_by_view: dict[str, Sequence[Source]] = dict.fromkeys(
-            sorted(self._query.fallback_names - self._files_by_view.keys()), ()
-        )
-        for view in analysis.scanned_views:
-            views.check_copies(view, self._files_by_view[view])
-            views.check_equal_contents(view, self._stager.views[view].nonempty_files)
-            sources_by_view[view] = self._stager.views[view].sources
-        views.check_unread_files(self._names_by_file, sources_by_view, self._hints, self._options)
-
-    def _check_result(self, analysis: QueryAnalysis, result_names: list[str]) -> None:
-        errors = {
-            name: analysis.find_result_error(index) for index, name in enumerate(result_names)
-        }
-        if self._schema is None:  # A draft leaves out the columns that cannot be loaded.
-            self.column_names = [name for name in result_names if not errors[name]]
-            return
-        self.column_names = result_names
-        names, _ = match_columns(self, self._schema)
-        for error in filter(None, map(errors.get, names.values())):
-            raise LoadError(error)
-        # A query that does not name the key passes it on, and is checked as a direct load is.
-        key = fold_name(self._key_name)
-        is_exact = key in map(fold_name, self._options.exact_spelling_columns)
-        is_named = key in map(fold_name, self._query.names) and self._key_name in names
-        if is_named and not (is_exact or self._options.rebinding_markers):
-            header = names[self._key_name]
-            self._key_tokens = {header: analysis.list_key_tokens(result_names.index(header))}
-        self._conventions = analysis.infer_result_conventions(
-            {
-                it: result_names.index(names[it.name])
-                for it in self._schema.columns
-                if it.name in names
-            }
-        )
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         batches = group_batches(
@@ -248,37 +178,46 @@ class SqlSource(Source):
         )
         with self._translate_errors():
             while batch := self._call_interruptibly(lambda: next(batches, None)):
-                self._check_keys(batch.table)
                 yield batch
-
-    def _check_keys(self, table: pa.Table) -> None:
-        """Events without a patient must not be grouped into one."""
-        for name, tokens in self._key_tokens.items():
-            if name in table.column_names and is_text_type(table[name].type):
-                for text in sorted(tokens):
-                    if pc.any(pc.equal(table[name], text)).as_py():
-                        raise LoadError(f"{self.name}: the key {describe_key_token(text)}")
 
     def get_column_type(self, column_name: str) -> pa.DataType:
         return self._reader.schema.field(column_name).type
 
     def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions]:
+        """The `--null` tokens describe the inputs, so a computed 99 is never one of them."""
+        # Text can come from a file or from DuckDB, which writes a point. So 1.500 has one reading
+        # only if the files have a point too.
+        separator = self._options.decimal_separator
+        conventions = Conventions(
+            decimal_separator=separator if separator == "." else None,
+            date_order=self._options.date_order,
+        )
         return {
-            column: it
-            if is_text_type(self.get_column_type(headers[column]))
-            else it.convert_to_typed()
-            for column, it in self._conventions.items()
+            column: conventions
+            if is_text_type(self.get_column_type(header))
+            else conventions.convert_to_typed()
+            for column, header in headers.items()
         }
 
     def get_invalid_counts(self) -> dict[str, int]:
-        return self._functions.invalid_counts
+        return self._sum_counts(lambda staged: staged.invalid_counts)
+
+    def get_rare_counts(self) -> dict[str, int]:
+        return self._sum_counts(lambda staged: staged.rare_counts)
+
+    def _sum_counts(self, get_counts: Callable[[StagedInput], Mapping[str, int]]) -> dict[str, int]:
+        totals: Counter[str] = Counter()
+        for staged in self._staged_inputs:
+            prefix = "" if self._tables is None else f"{staged.input.table.name}."
+            totals.update({prefix + name: count for name, count in get_counts(staged).items()})
+        return dict(+totals)
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
         except (duckdb.Error, pa.ArrowException, OSError) as error:
-            message = f"--sql {self._sql_file}: {self._functions.error or error}"
+            message = f"--sql {self._sql_file}: {error}"
             if isinstance(error, duckdb.PermissionException):
                 message += (
                     "\nThe query may read only existing local files that it names in a plain "
@@ -287,15 +226,35 @@ class SqlSource(Source):
                 )
             elif isinstance(error, duckdb.OutOfMemoryException):
                 message += "\nThe query gets half of --memory-limit; pass a higher one."
-            elif isinstance(error, duckdb.BinderException) and "VARCHAR" in message:
-                message += (
-                    "\nEvery column of a CSV file is text: convert it with parse_integer, "
-                    "parse_number, parse_date or parse_boolean."
-                )
+            elif _UNKNOWN_NAME.search(message):
+                message += f"\n{self._describe_inputs()}"
             raise LoadError(message) from None
 
+    def _describe_declarations(self) -> str:
+        if self._tables is None:
+            return (
+                "Without --inputs, an input has only the columns that are named like the schema's, "
+                "with the schema's declarations. To declare others, run `stickystats schema draft "
+                "--inputs PATH... > inputs.toml`, and pass --inputs inputs.toml."
+            )
+        return (
+            f"The inputs are declared by {self._options.inputs_file or '`schema draft --inputs`'}, "
+            'where nullable = true, null = ["TOKEN"] declares a missing value.'
+        )
+
+    def _describe_inputs(self) -> str:
+        lines = [
+            f"    {item.view}({', '.join(column.name for column in item.table.columns)})"
+            for item in self._inputs
+        ]
+        lines += [
+            f"    {name} is declared, but no file or directory among the sources has that name"
+            for name in self._list_absent_tables()
+        ]
+        heading = ["The query's inputs, which are typed and need no parsing, are:"] * bool(lines)
+        return "\n".join([*heading, *lines, self._describe_declarations()])
+
     def close(self) -> None:
-        self._facts_cursor.close()
         self._connection.close()
 
     def _call_interruptibly(self, function: Callable[[], Result]) -> Result:
@@ -307,5 +266,4 @@ class SqlSource(Source):
             finally:
                 while not future.done():  # An interrupt between two statements has no effect.
                     self._connection.interrupt()
-                    self._facts_cursor.interrupt()
                     wait([future], timeout=INTERRUPT_INTERVAL_S)

@@ -1,304 +1,233 @@
-"""A query's inputs: source files, read as in a direct load and copied to temporary Parquet files.
+"""A query's inputs: files that are checked against their declarations and copied to Parquet.
 
-DuckDB opens only the copies, so it never guesses a type, a date format or an encoding.
+DuckDB opens only the typed copies, so it never guesses a type, a date format or an encoding.
 """
 
 import glob
-import re
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import duckdb
+import msgspec
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from stickystats.query.schema import Schema
 from stickystats.store.disk_space import claim_space
-from stickystats.store.ingest import spelling
-from stickystats.store.ingest.csv_source import CsvSource
-from stickystats.store.ingest.nulls import get_null_tokens
-from stickystats.store.ingest.source import (
-    Source,
-    SourceBatch,
-    find_header_conflict,
-    find_headers,
-    get_required_names,
-)
-from stickystats.store.ingest.spelling import fold_name
-from stickystats.store.ingest.sql.cleaning import ColumnCleaner, unify_types
-from stickystats.store.ingest.sql.tokens import Query, quote_identifier
-from stickystats.store.ingest.summary_rows import find_summary_problems, list_label_columns
-from stickystats.store.options import LoadOptions
+from stickystats.store.ingest.arrays import ColumnTypeError
+from stickystats.store.ingest.columns import BYTES_PER_CACHED_VALUE, NormalizedColumn
+from stickystats.store.ingest.conventions import get_declared_conventions, infer_conventions
+from stickystats.store.ingest.key_formats import KeyChunk
+from stickystats.store.ingest.problems import Problem, ProblemLog
+from stickystats.store.ingest.source import Source, SourceBatch
+from stickystats.store.ingest.sql.conversion import Converter, create_converter, get_data_type
+from stickystats.store.ingest.sql.declarations import InputColumn
+from stickystats.store.ingest.sql.inputs import Input, match_headers
+from stickystats.store.ingest.summary_labels import find_summary_problems, list_label_columns
+from stickystats.store.ingest.table import accept_rare_values
+from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import map_in_order
 
-PART_COLUMN = "#"  # The index of a row's file in its view. A column's name has a letter or digit.
-_LINE_COMMENTS = r"(?:\s|--[^\n]*\n)*"
-# Of UNION and INSERT. Comments may precede NAME, and block comments may be nested.
-_MATCH_BY_NAME = re.compile(
-    r"(?is)(?<!\border )(?<!\bgroup )(?<!\bpartition )"
-    rf"\bby\b{_LINE_COMMENTS}(?:/\*.*\*/{_LINE_COMMENTS})?name\b"
-)
+# Columns of the copies that no view selects. The others are named by their index.
+SOURCE_COLUMN = "source_index"
+RECORD_COLUMN = "record_index"
 
 
 @dataclass
-class StagedView:
-    """The dictionaries' keys are the columns' names in the query."""
+class StagedInput:
+    """The dictionaries' keys are column names."""
 
-    sources: Sequence[Source]
-    cleaners: dict[str, list[ColumnCleaner]] = field(default_factory=dict)
-    types: dict[str, pa.DataType] = field(default_factory=dict)
-    column_errors: dict[str, str] = field(default_factory=dict)
-    error: str | None = None  # The query may use a directory's name only as an alias or a column.
-    nonempty_files: set[Path] = field(default_factory=set)
+    input: Input
     scan: str = ""  # The table function that reads the copies.
+    problems: ProblemLog = field(default_factory=ProblemLog)
+    invalid_counts: Counter[str] = field(default_factory=Counter)
+    rare_counts: dict[str, int] = field(default_factory=dict)
+    # The codes that occur, or for a text column, the query's constants that occur.
+    vocabularies: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    key_chunks: defaultdict[str, list[KeyChunk]] = field(default_factory=lambda: defaultdict(list))
 
-    def find_column_error(self, name: str) -> str | None:
-        errors = [self.column_errors.get(name), *(it.error for it in self.cleaners[name])]
-        return next(filter(None, errors), None)
-
-    def format_query(self) -> str:
-        # Parquet stores a duration as a plain integer.
-        expressions = [
-            f"to_microseconds({name}) AS {name}" if pa.types.is_duration(data_type) else name
-            for name, data_type in zip(
-                map(quote_identifier, self.types), self.types.values(), strict=True
-            )
-        ]
-        return f"SELECT {', '.join(expressions)} FROM {self.scan}"
+    def get_stored_name(self, column_name: str) -> str:
+        names = [column.name for column in self.input.table.columns]
+        return _get_stored_name(names.index(column_name))
 
 
-class Stager:
-    def __init__(
-        self,
-        query: Query,
-        schema: Schema | None,
-        options: LoadOptions,
-        directory: Path,
-    ) -> None:
-        self.views: dict[str, StagedView] = {}
-        self._query = query
-        self._query_names = query.names
-        self._schema = schema
-        self._options = options
-        self._directory = directory
-        self._schema_names = get_required_names(schema) if schema else []
-        self._columns = {fold_name(it.name): it for it in (schema.columns if schema else ())}
-        self._used_names = {
-            fold_name(name): name for name in (*self._schema_names, *sorted(query.names))
-        }
-        self._field_names = query.words | self._used_names.keys()
+@dataclass(frozen=True)
+class _Task:
+    source_index: int
+    batch: SourceBatch
+    headers: dict[str, str]  # By column name.
+    converters: dict[str, Converter]
+    label_values: dict[str, tuple[str, ...]]  # Per header that must have no label but these.
 
-    def stage_view(
-        self, view_name: str, sources: Sequence[Source], allows_missing: bool
-    ) -> StagedView:
-        """Copy `sources`. With `allows_missing`, a column that a file lacks is null in its rows."""
-        view = self.views[view_name] = self._describe_view(view_name, sources, allows_missing)
-        prefix = self._directory / str(len(self.views))
-        cleaners: defaultdict[Source, dict[str, ColumnCleaner]] = defaultdict(dict)
-        for name, column_cleaners in view.cleaners.items():
-            for cleaner in column_cleaners:
-                cleaners[cleaner.source][name] = cleaner
 
-        def write_batch(item: tuple[int, tuple[int, SourceBatch]]) -> str:
-            batch_index, (part_index, batch) = item
-            if error := self._find_label_error(sources[part_index], batch):
-                view.error = error
-            if batch.table.num_rows:
-                view.nonempty_files.add(Path(sources[part_index].name))
-            arrays = {PART_COLUMN: pa.repeat(part_index, batch.table.num_rows)}
-            for name, data_type in view.types.items():
-                cleaner = cleaners[sources[part_index]].get(name)
-                is_null = cleaner is None or cleaner.data_type == pa.null()
-                arrays[name] = (
-                    cleaner.clean_batch(batch)
-                    if cleaner and not is_null
-                    else pa.nulls(batch.table.num_rows, data_type)
-                )
-            path = f"{prefix}-{batch_index}.parquet"
-            table = pa.table(arrays)
-            with claim_space(Path(path).parent, 2 * table.nbytes):  # An upper estimate.
-                pq.write_table(table, path, compression="none", write_statistics=False)
-            pa.default_memory_pool().release_unused()
-            return path
+@dataclass(frozen=True)
+class _Result:
+    path: Path
+    columns: dict[str, NormalizedColumn]
+    key_chunks: dict[str, KeyChunk]
+    problems: list[Problem]
 
-        batches = (
-            (index, batch)
-            for index, source in enumerate(() if view.error else sources)
-            for batch in source.read_batches(
-                [it.header for it in cleaners[source].values()] + self._list_unnamed_columns(source)
-            )
+
+def stage_inputs(
+    inputs: Sequence[Input], constants: Collection[str], options: LoadOptions, directory: Path
+) -> list[StagedInput]:
+    """Copy each of `inputs` into `directory`. A copy is usable only if it has no problems."""
+    # A `--null` token that names no column can be meant for a column of any input.
+    tables = dict.fromkeys(item.table for item in inputs)
+    domains = tuple(column.domain for table in tables for column in table.columns if column.domain)
+    return [
+        _stage_input(item, Schema("", "", domains), constants, options, directory / str(index))
+        for index, item in enumerate(inputs)
+    ]
+
+
+def _get_stored_name(column_index: int) -> str:
+    return f"column_{column_index}"
+
+
+def _stage_input(
+    item: Input,
+    all_domains: Schema,
+    constants: Collection[str],
+    options: LoadOptions,
+    directory: Path,
+) -> StagedInput:
+    directory.mkdir()
+    staged, columns, paths = StagedInput(item), item.table.columns, []
+    text_names = {column.name for column in columns if column.type == "text"}
+    constant_array = pa.array(list(constants), pa.string())
+    for result in map_in_order(
+        lambda task: _stage_batch(item, task[1], directory / f"{task[0]}.parquet"),
+        enumerate(_iterate_tasks(item, all_domains, options, staged.problems)),
+        options.threads,
+    ):
+        paths.append(result.path)
+        staged.problems.add_problems(result.problems)
+        for name, column in result.columns.items():
+            staged.invalid_counts[name] += column.invalid_count
+            staged.vocabularies[name].update(column.vocabulary)
+            if name in text_names:
+                matches = column.array.filter(pc.is_in(column.array, constant_array))
+                staged.vocabularies[name].update(matches.unique().to_pylist())
+        for name, chunk in result.key_chunks.items():
+            staged.key_chunks[name].append(chunk)
+    pa.default_memory_pool().release_unused()  # DuckDB cannot reuse Arrow's freed memory.
+    domains = tuple(column.domain for column in columns if column.domain)
+    staged.rare_counts = accept_rare_values(Schema("", "", domains), staged.problems)
+    if not paths:
+        paths = [directory / "empty.parquet"]
+        _write_copy(item, {}, 0, np.empty(0, np.int64), paths[0])
+    literals = ", ".join(str(duckdb.ConstantExpression(glob.escape(str(path)))) for path in paths)
+    staged.scan = f"system.main.read_parquet([{literals}], hive_partitioning = false)"
+    return staged
+
+
+def _iterate_tasks(
+    item: Input, all_domains: Schema, options: LoadOptions, problems: ProblemLog
+) -> Iterator[_Task]:
+    columns = item.table.columns
+    tokens = [f"{column.name}={token}" for column in columns for token in column.null_tokens]
+    options = msgspec.structs.replace(options, null_tokens=(*options.null_tokens, *tokens))
+    cache_size = options.memory_limit_bytes // 8 // BYTES_PER_CACHED_VALUE // max(1, len(columns))
+    for source_index, source in enumerate(item.sources):
+        headers, errors = match_headers(source, item.table)
+        present = [column for column in columns if column.name in headers]
+        try:
+            domains = {column.domain: headers[column.name] for column in present if column.domain}
+            inferred = infer_conventions(source, domains, all_domains, options)
+            converters = {}
+            for column in present:
+                declared = get_declared_conventions(column.name, None, options)
+                conventions = inferred[column.domain] if column.domain else declared
+                converters[column.name] = create_converter(column, conventions, options, cache_size)
+            label_values = _get_label_values(source, present, headers, options)
+            read_names = list(dict.fromkeys([*headers.values(), *label_values]))
+            for batch in source.read_batches(read_names or source.column_names[:1]):
+                if batch.table.num_rows:
+                    yield _Task(source_index, batch, headers, converters, label_values)
+        except LoadError as error:
+            errors.append(str(error))
+        problems.add_problems(Problem(None, error, error) for error in errors)
+
+
+def _get_label_values(
+    source: Source, columns: list[InputColumn], headers: dict[str, str], options: LoadOptions
+) -> dict[str, tuple[str, ...]]:
+    """Declared columns are checked too, since `rare_value` or `--invalid` could absorb `Total`."""
+    text_headers = {headers[column.name] for column in columns if column.type == "text"}
+    values = {headers[column.name]: column.domain.values for column in columns if column.domain}
+    return {
+        header: values.get(header, ())
+        for header in list_label_columns(source, options)
+        if header not in text_headers
+    }
+
+
+def _stage_batch(item: Input, task: _Task, path: Path) -> _Result:
+    source, table = item.sources[task.source_index], task.batch.table
+    record_indexes = task.batch.record_indexes
+    columns, problems = {}, []
+    for header, values in task.label_values.items():
+        problems += find_summary_problems(table[header].combine_chunks(), header, values)
+    for name, convert_array in task.converters.items():
+        try:
+            columns[name] = convert_array(table[task.headers[name]].combine_chunks())
+            problems += columns[name].problems
+        except ColumnTypeError as error:
+            problems.append(Problem(name, "has an unsupported type", str(error)))
+    for problem in problems:
+        problem.source = source
+        problem.index = None if problem.index is None else int(record_indexes[problem.index])
+    _write_copy(item, columns, task.source_index, record_indexes, path)
+    key_chunks = {
+        column.name: _map_key_chunk(
+            columns[column.name].array, record_indexes, source, path.with_suffix(f".{index}.arrow")
         )
-        paths = list(map_in_order(write_batch, enumerate(batches), self._options.threads))
-        pa.default_memory_pool().release_unused()  # DuckDB cannot reuse Arrow's freed memory.
-        if not paths:
-            paths = [f"{prefix}.parquet"]
-            pq.write_table(
-                pa.schema({PART_COLUMN: pa.int64()} | view.types).empty_table(), paths[0]
-            )
-        literals = ", ".join(str(duckdb.ConstantExpression(glob.escape(it))) for it in paths)
-        view.scan = (
-            f"system.main.read_parquet([{literals}], "
-            "union_by_name = true, hive_partitioning = false)"
-        )
-        return view
+        for index, column in enumerate(item.table.list_identifiers())
+        if column.name in columns and not column.references
+    }
+    pa.default_memory_pool().release_unused()
+    return _Result(path, columns, key_chunks, problems)
 
-    def _list_unnamed_columns(self, source: Source) -> list[str]:
-        """The query cannot see these, but the index that pandas writes can have a label."""
-        return [it for it in list_label_columns(source, self._options) if not fold_name(it)]
 
-    def _find_label_error(self, source: Source, batch: SourceBatch) -> str | None:
-        if self._schema is None:
-            return None
-        names = self._list_unnamed_columns(source)
-        key_names = (
-            it for it in find_headers(source, self._schema.key) if it in batch.table.column_names
-        )
-        problems = find_summary_problems(
-            source, batch.table, names, next(key_names, None), self._schema
-        )
-        return next((f"{source.name}, unnamed column: {it.description}" for it in problems), None)
-
-    def _describe_view(
-        self, view_name: str, sources: Sequence[Source], allows_missing: bool
-    ) -> StagedView:
-        view = StagedView(sources)
-        names: dict[str, str] = {}  # By their lower case.
-        name_sets = []
-        query = self._query
-        is_positional = view_name.lower() in query.positional_names
-        # For `DISTINCT *`, one unreadable column per name suffices, and `* EXCLUDE` can remove it.
-        merges_repeats = is_positional and view_name.lower() not in query.indexed_names
-        for source in sources:
-            source_headers = self._list_headers(view_name, source, sources)
-            headers_by_name = self._name_columns(source_headers)
-            name_sets.append(set(map(str.lower, headers_by_name)))
-            for name in headers_by_name:
-                names.setdefault(name.lower(), name)
-            if query.indexed_names or is_positional:
-                names_by_header = {
-                    header: names[name.lower()]
-                    for name, headers in headers_by_name.items()
-                    for header in headers
-                }
-                self._reserve_indexes(view, source, source_headers, names_by_header, merges_repeats)
-            for name, headers in headers_by_name.items():
-                name = names[name.lower()]
-                cleaners = view.cleaners.setdefault(name, [])
-                if headers[0] not in source.column_names and fold_name(name) in self._field_names:
-                    # DuckDB and pandas give the number 1 to the second column of a header.
-                    view.column_errors[name] = (
-                        f"{source.name}: {name!r} is ambiguous, because its header appears more "
-                        "than once; give each column a unique header"
-                    )
-                elif len(headers) == 1:
-                    cleaners.append(self._create_cleaner(source, headers[0]))
-                else:
-                    view.column_errors[name] = (
-                        f"{source.name}: column {name!r} appears more than once"
-                    )
-        for source, name_set in zip(sources, name_sets, strict=True):
-            for name in map(names.__getitem__, names.keys() - name_set):
-                error = f"{source.name}: missing columns: {name!r}"
-                if others := sorted(
-                    names[it] for it in name_set if spelling.is_same_name(it, name)
-                ):
-                    error += (
-                        f" (found {others[0]!r}); if they are one column, use one spelling "
-                        "throughout the query, including its aliases"
-                    )
-                if others or not allows_missing:
-                    view.column_errors.setdefault(name, error)
-        if not set.intersection(*name_sets):
-            view.error = f"{', '.join(it.name for it in sources)} have no column in common"
-        for name, cleaners in view.cleaners.items():
-            view.types[name] = unify_types(cleaners)
-            if conflict := find_header_conflict(
-                name, [it.header for it in cleaners], self._options
-            ):
-                view.column_errors.setdefault(name, conflict)
-        return view
-
-    def _reserve_indexes(
-        self,
-        view: StagedView,
-        source: Source,
-        headers: list[str],
-        names_by_header: dict[str, str],
-        merges_repeats: bool,
-    ) -> None:
-        """Add the columns in file order, with a placeholder for each one without its own name.
-
-        A placeholder preserves the indexes of later columns, and any use of it is an error.
-        """
-        added_names: set[str] = set()
-        for index, header in enumerate(headers):
-            if not fold_name(header):
-                continue  # `check_columns` refuses it.
-            name = names_by_header.get(header)
-            if name is None or (name in added_names and not merges_repeats):
-                # An earlier file of `view` can have its placeholder at another index.
-                placeholders = {it for it in view.cleaners if not it.strip(PART_COLUMN)}
-                name = min(placeholders - added_names, default=PART_COLUMN * (index + 2))
-                view.column_errors[name] = (
-                    f"{source.name}: the query uses column {index + 1}, whose header {header!r} "
-                    "appears more than once, ignoring case and punctuation; give each column a "
-                    "unique header"
-                )
-            added_names.add(name)
-            view.cleaners.setdefault(name, [])
-
-    def _create_cleaner(self, source: Source, header: str) -> ColumnCleaner:
-        name, schema = fold_name(header), self._schema
-        file_header = header
-        if isinstance(source, CsvSource):  # A `--null` option has no number after the header.
-            file_header = source.column_names[source.get_column_index(header)]
-        tokens = get_null_tokens(self._options, file_header, schema)
-        column = self._columns.get(name)
-        if schema and schema.has_column(header):
-            column = schema.get_column(header)
-        return ColumnCleaner(
-            source, header, column, tokens, schema, self._options, self._field_names
+def _write_copy(
+    item: Input,
+    columns: dict[str, NormalizedColumn],
+    source_index: int,
+    record_indexes: np.ndarray,
+    path: Path,
+) -> None:
+    row_count = len(record_indexes)
+    arrays = {SOURCE_COLUMN: pa.repeat(source_index, row_count), RECORD_COLUMN: record_indexes}
+    dictionary_paths = [SOURCE_COLUMN]
+    for index, column in enumerate(item.table.columns):
+        name, result = _get_stored_name(index), columns.get(column.name)
+        arrays[name] = result.array if result else pa.nulls(row_count, get_data_type(column))
+        if column.type in ("category", "code", "codes", "text"):
+            dictionary_paths += [name, f"{name}.list.element"]
+    table = pa.table(arrays)
+    with claim_space(path.parent, 2 * table.nbytes):  # An upper estimate.
+        pq.write_table(
+            table,
+            path,
+            compression="none",
+            use_dictionary=dictionary_paths,
+            write_statistics=False,
+            store_decimal_as_integer=True,
         )
 
-    def _list_headers(self, view_name: str, source: Source, sources: Sequence[Source]) -> list[str]:
-        """Number a repeated header if the query uses it only by index or within a whole row."""
-        headers, query = source.column_names, self._query
-        if not isinstance(source, CsvSource) or view_name.lower() not in query.positional_names:
-            return headers
-        if query.column_patterns or "natural" in query.names or _MATCH_BY_NAME.search(query.sql):
-            return headers  # These also select by name.
-        if source.numbered_names == headers:
-            return headers
-        folded_names = list(map(fold_name, headers))
-        if any(list(map(fold_name, it.column_names)) != folded_names for it in sources):
-            return headers  # One number could denote different columns in two files.
-        return [
-            header if fold_name(header) in self._used_names or fold_name(it) in folded_names else it
-            for header, it in zip(headers, source.numbered_names, strict=True)
-        ]
 
-    def _name_columns(self, source_headers: list[str]) -> dict[str, list[str]]:
-        """Name each column as the query spells it, so that `last_visit` finds `Last Visit`."""
-        candidates = defaultdict(list)
-        headers_by_folded_name = defaultdict(list)
-        for header in source_headers:
-            headers_by_folded_name[fold_name(header)].append(header)
-        for header in filter(fold_name, source_headers):
-            name = self._used_names.get(fold_name(header), "")
-            if (
-                header.lower() in self._query_names
-                or header in self._schema_names
-                or spelling.have_conflicting_symbols(
-                    name, *headers_by_folded_name[fold_name(header)]
-                )
-            ):
-                name = header
-            name = name or spelling.convert_to_identifier(header)
-            candidates[name.lower()].append((name, header))
-        headers = {}
-        for name, pairs in candidates.items():
-            pairs = [it for it in pairs if it[1] in (name, *self._schema_names)] or pairs
-            headers[pairs[0][0]] = [header for _, header in pairs]
-        return headers
+def _map_key_chunk(
+    identifiers: pa.Array, record_indexes: np.ndarray, source: Source, path: Path
+) -> KeyChunk:
+    """Back the chunk by the file `path`, since a column's chunks can exceed the memory limit."""
+    batch = pa.record_batch([identifiers, record_indexes], ["identifier", RECORD_COLUMN])
+    with claim_space(path.parent, batch.nbytes), pa.ipc.new_file(path, batch.schema) as writer:
+        writer.write_batch(batch)
+    with pa.memory_map(str(path)) as file:
+        batch = pa.ipc.open_file(file.read_buffer()).get_batch(0)
+    return KeyChunk(batch[0], batch[1].to_numpy(), source)

@@ -30,20 +30,27 @@ def list_view_names(paths: Sequence[Path]) -> dict[Path, list[str]]:
 
 
 def group_by_view(
-    names_by_file: dict[Path, list[str]], query_names: Collection[str]
+    names_by_file: dict[Path, list[str]], table_names: Collection[str]
 ) -> dict[str, list[Path]]:
     """`person` is every file `person.*` and every file below a directory `person`.
 
-    Only beside `person/person.csv` is `person/visits.csv` not a part, if the query names `visits`.
+    Only beside `person/person.csv` is `person/visits.csv` not a part, if `visits` is a table.
     """
     nested_names = {name for *directories, name in names_by_file.values() if name in directories}
     files_by_view: dict[str, list[Path]] = {}
     for file, names in names_by_file.items():
         for name in dict.fromkeys(names):
-            is_other_table = name in nested_names and name != names[-1] and names[-1] in query_names
-            if name in query_names and not is_other_table:
+            is_other_table = name in nested_names and name != names[-1] and names[-1] in table_names
+            if name in table_names and not is_other_table:
                 files_by_view.setdefault(name, []).append(file)
     return files_by_view
+
+
+def list_table_names(view: str, first_file: Path) -> list[str]:
+    """Return the names that can declare a path or pattern: `visits` for `out/visits-*.csv`."""
+    parts = reversed(Path(view.partition(", ")[0]).parts)
+    names = (re.sub(r"[-_ ]*[*?\[].*", "", _get_view_name(part)) for part in parts)
+    return [view.lower(), *filter(None, names), _get_view_name(first_file.name)]
 
 
 def check_copies(view: str, files: Sequence[Path]) -> None:
@@ -70,15 +77,17 @@ def check_copies(view: str, files: Sequence[Path]) -> None:
                 )
 
 
-def check_equal_contents(view: str, files: Collection[Path]) -> None:
-    """`files` have rows. Equal files in two Hive partitions differ in the partition's column."""
-    size_counts = Counter(file.stat().st_size for file in files)
+def check_equal_contents(view: str, sources: Sequence[Source]) -> None:
+    """Equal files in two Hive partitions differ in the partition's column."""
+    sizes_bytes = {source: Path(source.name).stat().st_size for source in sources}
+    size_counts = Counter(sizes_bytes.values())
     originals: dict[tuple[str, ...], Path] = {}
-    for file in sorted(it for it in files if size_counts[it.stat().st_size] > 1):
+    for source in (source for source in sources if size_counts[sizes_bytes[source]] > 1):
+        file = Path(source.name)
         with file.open("rb") as stream:
             digest = hashlib.file_digest(stream, "sha256").hexdigest()
         identity = (digest, *(name for name in file.parent.parts if "=" in name))
-        if originals.setdefault(identity, file) != file:
+        if originals.setdefault(identity, file) != file and _has_rows(source):
             raise LoadError(
                 f"{originals[identity]} and {file} have the same content, and both belong to the "
                 f"table {view}; remove one, or if they are two parts, merge them into one file"
@@ -88,12 +97,11 @@ def check_equal_contents(view: str, files: Collection[Path]) -> None:
 def check_unread_files(
     names_by_file: dict[Path, list[str]],
     sources_by_view: dict[str, Sequence[Source]],
-    hints: HeaderHints,
     options: LoadOptions,
 ) -> None:
     """Raise LoadError if an unread file has the name or the columns of a table that was read.
 
-    A view has no sources if the query substituted its own with `CREATE ... IF NOT EXISTS`.
+    A view has no sources if it is declared, and no file has its name.
     """
     read_files = {Path(it.name).resolve() for sources in sources_by_view.values() for it in sources}
     for file, names in names_by_file.items():
@@ -101,7 +109,7 @@ def check_unread_files(
             continue
         column_names: set[str] = set()
         with suppress(LoadError):  # Then only the file's name can relate it to a table.
-            column_names = get_column_names(open_file(file, hints, None, options))
+            column_names = get_column_names(open_file(file, HeaderHints(), None, options))
         stems = [remove_format_suffixes(Path(part)).name for part in file.parts[-len(names) :]]
         for view, sources in sources_by_view.items():
             view_names = get_column_names(sources[0]) if sources else set()
@@ -119,6 +127,10 @@ def check_unread_files(
                     "it; put the table's files in a directory of its name, or if the file is not "
                     "needed, leave it out of the sources or start its name with _"
                 )
+
+
+def _has_rows(source: Source) -> bool:
+    return any(batch.table.num_rows for batch in source.read_batches(source.column_names[:1]))
 
 
 def _get_view_name(entry_name: str) -> str:

@@ -1,0 +1,79 @@
+"""The check that a query spells category values and codes as its inputs and its result do."""
+
+import re
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
+
+from stickystats.query.codes import normalize_code
+from stickystats.query.schema import Column, Schema
+from stickystats.store.ingest.problems import quote_value
+from stickystats.store.ingest.spelling import has_digit
+from stickystats.store.ingest.sql.staging import StagedInput
+from stickystats.store.ingest.sql.tokens import Constant
+from stickystats.store.ingest.values import fold_category_value
+
+# The text of a constant without the wildcards or anchors at its ends.
+_LITERAL_PART = re.compile(r"[%^]?(.*?)(?:%|\.?\*|\$)?\Z", re.DOTALL)
+
+
+def find_constant_errors(
+    constants: Sequence[Constant], inputs: Sequence[StagedInput], schema: Schema | None
+) -> Iterator[str]:
+    """Describe each of `constants` that equals no value of a column, but normalises to one.
+
+    The values of a category are declared, and those of a code or text column occur in its input.
+    """
+    values: set[str] = set()
+    domains = []
+    vocabularies: list[tuple[str, Column, list[str]]] = []
+    for staged in inputs:
+        values = values.union(*staged.vocabularies.values())
+        for column in staged.input.table.columns:
+            if column.domain:
+                label = f"{staged.input.table.name}.{column.name}"
+                domains.append((label, column.domain))
+                if codes := staged.vocabularies[column.name]:
+                    vocabularies.append((label, column.domain, sorted(codes)))
+    domains += [
+        (f"the schema's {column.name}", column) for column in (schema.columns if schema else ())
+    ]
+    categories: dict[str, tuple[str, str]] = {}
+    for label, domain in domains:
+        values.update(domain.values)
+        for value in domain.values:
+            categories.setdefault(fold_category_value(value), (label, value))
+    texts = {constant.text for constant in constants}
+    for constant in constants:
+        text = _LITERAL_PART.sub(r"\1", constant.text, count=1)
+        if constant.text in values or text in values:
+            continue
+        match = categories.get(fold_category_value(text.strip())) or _find_code(text, vocabularies)
+        if match is None or (constant.ignores_case and match[1].lower() == text.lower()):
+            continue
+        if text == f"{match[1]}." and match[1] in texts & values:
+            continue  # `code = 'I10' OR code LIKE 'I10.%'`, where no code is below I10.
+        yield (
+            f"line {constant.line_number}: the constant {quote_value(constant.text)} matches no "
+            f"value, since {match[0]} spells it {quote_value(match[1])}; use that spelling"
+        )
+
+
+def _find_code(
+    text: str, vocabularies: Sequence[tuple[str, Column, list[str]]]
+) -> tuple[str, str] | None:
+    """Return a column's label, and its code or prefix of which `text` is another spelling."""
+    if any(_find_completion(codes, text) for _, _, codes in vocabularies):
+        return None
+    for label, domain, codes in vocabularies:
+        code = normalize_code(domain, text)
+        if _find_completion(codes, code) == code:
+            return label, code
+        prefix = normalize_code(domain, text, is_prefix=True)
+        if has_digit(prefix) and _find_completion(codes, prefix):
+            return label, prefix
+    return None
+
+
+def _find_completion(sorted_codes: list[str], prefix: str) -> str | None:
+    index = bisect_left(sorted_codes, prefix)
+    return next((code for code in sorted_codes[index : index + 1] if code.startswith(prefix)), None)
