@@ -192,9 +192,6 @@ class ReleaseRequest(Message, frozen=True):
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False  # The request must cost the site nothing more.
     restrictions: Annotated[tuple[Restriction, ...], msgspec.Meta(max_length=MAX_MEMBERS)] = ()
-    # Of the schema under which the spelling of its codes was checked. Empty if version 0.5.0 or an
-    # earlier one admitted the request, which then finishes under that version's rules.
-    schema_digest: bytes = b""
 
 
 class Prepare(Message, frozen=True, tag=1):

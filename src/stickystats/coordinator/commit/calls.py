@@ -9,7 +9,6 @@ from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.coordinator.state.schemas import get_schema_versions
 from stickystats.protocol import messages
-from stickystats.protocol.schema_transfer import get_schema_digest
 
 MAX_NETWORK_DIGESTS = 1024
 
@@ -34,7 +33,6 @@ class CallBuilder:
     def create_prepare(self, batch: list[Attempt], links: Links, time_ms: int) -> messages.Prepare:
         digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
         dataset = batch[0].request.dataset
-        schemas = self._state.datasets[dataset].schemas
         requests = tuple(
             messages.ReleaseRequest(
                 request.attempt,
@@ -45,13 +43,10 @@ class CallBuilder:
                 request.analyst,
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
-                version := self._get_schema_version(request),
+                self._get_schema_version(request),
                 vote_signatures=b"".join(request.vote_signatures.values()),
                 requires_charged_draws=request.requires_charged_draws,
                 restrictions=request.restrictions,
-                schema_digest=get_schema_digest(schemas[version - 1])
-                if request.is_spelling_checked
-                else b"",
             )
             for request in (attempt.request for attempt in batch)
         )

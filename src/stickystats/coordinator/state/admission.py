@@ -158,7 +158,6 @@ class Admission:
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
             source=command.source,
-            is_spelling_checked=bool(command.source_digest),
             has_margin=command.has_margin,
             restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
             rollback_id=self._state.rollback_id,

@@ -207,7 +207,6 @@ class Request(msgspec.Struct):
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `refusals`.
     source: bytes = b""  # As in `Admit`.
     has_margin: bool = False  # In the body of any requester.
-    is_spelling_checked: bool = False  # False if admitted by version 0.5.0 or an earlier one.
     inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
     vote_time_ms: int = 0

@@ -9,6 +9,7 @@ from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.schemas import find_snapshot_version, has_latest_schema
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.roster import get_key_fingerprint
+from stickystats.query.code_declarations import get_request_schema
 
 # An RPC on the group port with an empty payload, which returns a `NetworkOverview`.
 DESCRIBE_METHOD = "describe_network"
@@ -101,7 +102,9 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
                     for roster_id, roster in rosters.items()
                 ),
                 "approve schema": view is not None and not has_latest_schema(dataset, view),
-                "publish": (member.schema_version or 0) < len(dataset.schemas),
+                "publish": not member.schema_version
+                or get_request_schema(dataset.schemas, member.schema_version)
+                != dataset.schemas[-1],
             }
             member.pending_steps = [step for step in is_pending if is_pending[step]]
         members.append(member)

@@ -36,6 +36,7 @@ from stickystats.protocol.roster import (
     check_roster,
     get_roster_id,
 )
+from stickystats.query.code_declarations import keep_code_spellings
 from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema import check_schema_extension, decode_schema
 
@@ -196,13 +197,13 @@ class Registry:
             case commands.ProposeRoster():
                 self._propose_roster(command)
             case commands.ExtendSchema():
-                schema = decode_schema(command.schema)
-                versions = self.get_dataset(schema.dataset).schemas
-                if command.schema != versions[-1]:
-                    schemas.check_schema_size(self._state, command.schema)
+                versions = self.get_dataset(decode_schema(command.schema).dataset).schemas
+                if (encoded := keep_code_spellings(versions[-1], command.schema)) != versions[-1]:
+                    schemas.check_schema_size(self._state, encoded)
+                    schema = decode_schema(encoded)
                     check_schema_extension(previous := decode_schema(versions[-1]), schema)
                     schemas.check_legacy_patterns(self._state, previous, schema)
-                    versions.append(command.schema)
+                    versions.append(encoded)
         self._state.offer_version += 1
 
     def record_position(self, site_name: str, position: Position) -> None:

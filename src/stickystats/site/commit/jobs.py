@@ -18,8 +18,9 @@ from stickystats.query.statistic import Statistic
 from stickystats.site.state.commands import PrepareAttempt
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
-# not scan; "store_lost" if no replica has one; "drifted" if the source files changed.
-DrawValues = list[bytes] | Literal["retry", "store_lost", "drifted"]
+# not scan; "store_lost" if no replica has one; "drifted" if the source files changed;
+# "undotted" if a filter would miss the ICD codes of a store from before version 0.6.0.
+DrawValues = list[bytes] | Literal["retry", "store_lost", "drifted", "undotted"]
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +38,7 @@ class DrawJob:
     schema: Schema  # The one that `statistics` were validated against.
     masker: Masker | None = None  # Required if `statistics` are pooled.
     is_delegated: bool = False  # It runs on a follower, for the leader.
+    unpaid_statistics: tuple[Statistic, ...] = ()  # Those of `statistics` that add a charge.
 
     @property
     def needs_source_check(self) -> bool:

@@ -16,6 +16,11 @@ from stickystats.site.state.policy import STORE_LOST_REFUSAL
 ENDED_REQUEST_REFUSAL = Refusal(
     "site_policy", "the request ended unpublished before a rollback; send it again"
 )
+UNDOTTED_CODES_REFUSAL = Refusal(
+    "site_policy",
+    "the snapshot is from before version 0.6.0, and its ICD codes mostly lack the point that the "
+    "filter has; the steward must publish them with the point, under a new snapshot id",
+)
 # The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
 # A follower's entry with its values, and the fingerprint of the rows that it scanned.
@@ -137,4 +142,10 @@ class PreparePlanner:
         draws = (list(missing), list(missing.values()))
         schema = get_validator(dataset, entry.snapshot).schema
         masker = self._sealer.get_masker(entry.roster_id) if statistics[0].pooled else None
-        return DrawJob(entry, fingerprint, *draws, schema, masker)
+        unpaid = tuple(
+            statistic
+            for draw_id, statistic in missing.items()
+            if not entry.signed_attempt
+            and ((record := saved[draw_id][1]) is None or record.state == "refunded")
+        )
+        return DrawJob(entry, fingerprint, *draws, schema, masker, unpaid_statistics=unpaid)

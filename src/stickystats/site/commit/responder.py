@@ -16,7 +16,12 @@ from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refu
 from stickystats.site.commit import limits
 from stickystats.site.commit.delegation import Delegator
 from stickystats.site.commit.jobs import DrawJob, DrawValues
-from stickystats.site.commit.planning import Draft, PreparePlanner, plan_vote_without_rows
+from stickystats.site.commit.planning import (
+    UNDOTTED_CODES_REFUSAL,
+    Draft,
+    PreparePlanner,
+    plan_vote_without_rows,
+)
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import (
@@ -244,6 +249,8 @@ class Responder:
             return plan_vote_without_rows(entry)
         if values == "drifted":
             return replace(entry, refusal=DRIFT_REFUSAL)
+        if values == "undotted":
+            return replace(entry, refusal=UNDOTTED_CODES_REFUSAL)
         if isinstance(values, str):
             return None
         return job.add_values(values)

@@ -135,13 +135,19 @@ class DrawWorkers:
         """`tasks` share one verification of the store. True values end here."""
         first = tasks[0]
         jobs = [task.job for task in tasks if self._replica.is_job_needed(task.job)]
-        noisy_values: dict[DrawJob, list[bytes]] = {}
+        results: dict[DrawJob, DrawValues] = {}
         if jobs:
             self._stores.record_scan(first.key)
             with self._stores.acquire(first.key) as store:
                 if self._stores.get_verdict(first.key) in ("pending", *DISPUTE_MESSAGES):
                     raise MigrationPending("no peer has confirmed the migrated rows")
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
+                refused = {
+                    job for job in jobs if store.misses_undotted_codes(job.unpaid_statistics)
+                }
             for job, true_values in zip(jobs, outputs, strict=True):
-                noisy_values[job] = compute_noisy_values(true_values, job, self._noise_key)
-        return [noisy_values.get(task.job, "retry") for task in tasks]
+                if job in refused:
+                    results[job] = "undotted"
+                else:
+                    results[job] = compute_noisy_values(true_values, job, self._noise_key)
+        return [results.get(task.job, "retry") for task in tasks]

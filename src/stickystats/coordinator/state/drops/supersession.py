@@ -173,7 +173,6 @@ class Supersession:
             value_count=old.value_count,
             is_quota_per_site=old.is_quota_per_site,
             source=old.source,
-            is_spelling_checked=old.is_spelling_checked,
             restrictions=self._keep_restrictions(old, network_id),
             rollback_id=old.rollback_id,
             is_decided=True,

@@ -44,7 +44,6 @@ class LegacyAdmission(Admission):
         digest = command.source_digest or get_source_digest(command.source)
         current_command = replace(command, source=b"", source_digest=digest)
         request = super().create_request(current_command, network_snapshot_id)
-        request.is_spelling_checked = False  # As in a checkpoint. The upgrade sets it.
         if command.source:
             request.sources = {command.source: command.analyst}
             request.senders = {digest: Senders((command.analyst,))}

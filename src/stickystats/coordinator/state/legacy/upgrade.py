@@ -33,7 +33,6 @@ def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
         with admission.queue.update_request(request):
             request.is_decided = bool(request.attempt) and state.may_have_sent_commit(request)
             request.is_decided |= bool(request.supersedes)  # Sites pass their votes on to it.
-            request.is_spelling_checked = bool(request.sources or request.senders)
             request.has_margin |= not request.sources  # Versions up to 0.5.0 did not log that.
             if request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
                 request.source = min(sorted(request.sources), key=len)
