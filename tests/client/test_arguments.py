@@ -9,11 +9,10 @@ import pandas as pd
 import pytest
 from typer.testing import CliRunner
 
-from stickystats import Cases, Client, Count, Edges, Histogram
+from stickystats import Cases, Client, Count, Histogram
 from stickystats.cli.main import create_app
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.errors import ConfigurationError, InvalidRequest
-from stickystats.client.statistics import encode_request
 from tests.support.results import EXACT, create_result
 
 URLS = ["http://127.0.0.1:1"]
@@ -33,7 +32,9 @@ def client(monkeypatch):
 
 
 def encode_statistic(statistic):
-    return json.loads(encode_request("patients", [statistic], None, None))["statistics"][0]
+    with pytest.raises(RequestSent) as sent:
+        Client(URLS, "secret").release("patients", [statistic])
+    return sent.value.args[0]["statistics"][0]
 
 
 @pytest.mark.parametrize(
@@ -127,60 +128,6 @@ def test_invalid_idempotency_key_is_refused(client, key):
 
 def test_null_axes_stay_null():
     assert encode_statistic({"kind": "count", "by": None})["by"] is None
-
-
-@pytest.mark.parametrize(
-    "edges",
-    [
-        np.arange(18.5, 20.1, 0.3),
-        np.arange(-3, 3, 0.1),
-        np.arange(-3, 3, 0.1)[30:],
-        np.arange(-1, 1, 0.01)[100:],
-        np.arange(-50, 50, 0.1)[500:],
-        np.arange(-500, 5, 0.05)[9998:],
-        [-999, *np.arange(-3, 3, 0.1)[30:]],
-        [-999, *np.arange(-3, 3, 0.1)],
-        pytest.param(
-            np.cumsum([-100] + [0.1] * 1010)[1000:],
-            marks=pytest.mark.xfail(strict=True, reason="the slice's steps do not show its error"),
-        ),
-        np.arange(3, 20, 0.1)[100::10],
-        np.arange(100, 299, 0.01)[::-1000],
-        np.arange(100, 299, 0.01),
-        np.linspace(4, 14, 101),
-        np.cumsum([0.1] * 500),
-        pd.Series([19.4, 19.7], dtype="float32"),
-        np.arange(18.5, 19.5, 0.1, dtype="float32"),
-        pd.Series(np.arange(-3, 3, 0.01, dtype="float32")),
-    ],
-)
-def test_computed_edges_have_no_rounding_error(edges):
-    (axis,) = encode_statistic(Histogram(Edges("bmi", edges)))["by"]
-    assert axis["edges"] == [round(float(edge), 2) for edge in edges]
-
-
-@pytest.mark.parametrize(
-    "edges", [np.linspace(np.finfo(float).eps, 1, 4), np.arange(-50, 50, 0.1)[500:] + 1e-9]
-)
-def test_deliberate_offset_from_zero_is_kept(edges):
-    assert encode_statistic(Histogram(Edges("bmi", edges)))["by"][0]["edges"][0] > 0
-
-
-@pytest.mark.parametrize("edges", [[0, 10, 20.000002], [0, 0.33333334, 0.6666667, 1]])
-def test_float32_edges_outside_a_decimal_range_are_unchanged(edges):
-    (axis,) = encode_statistic(Histogram(Edges("bmi", np.array(edges, "float32"))))["by"]
-    assert axis["edges"] == edges
-
-
-def test_float32_range_with_seven_digits_stays_ascending():
-    edges = np.arange(50_000, 50_000.2, 0.01, dtype="float32")
-    (axis,) = encode_statistic(Histogram(Edges("cost", edges)))["by"]
-    assert axis["edges"] == sorted(set(axis["edges"]))
-
-
-def test_literal_edges_are_unchanged():
-    edges = [-1e18, 0.25, 1.00000000001, 123456789012.5, 2**60 + 1]
-    assert encode_statistic(Histogram(Edges("size", edges)))["by"][0]["edges"] == edges
 
 
 @pytest.mark.parametrize(

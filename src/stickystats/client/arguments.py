@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Mapping
-from fractions import Fraction
 from numbers import Real
 from typing import Any
 
@@ -10,23 +9,20 @@ import msgspec
 
 from stickystats.client.errors import ConfigurationError, InvalidRequest
 
-_FLOAT32_DIGITS = 6
+# By a NumPy float's size in bytes, the significant digits of a decimal that it always preserves.
+_PRESERVED_DIGITS = {2: 3, 4: 6}
 
 
-def _round_float32_range(array: Any, values: list[float]) -> list[float]:
-    """Return `values`, the decimals of `array`, without the error of a float32 `np.arange`."""
-    if len(array) < 3 or any(
-        item != array[0] + index * (array[1] - array[0]) for index, item in enumerate(array)
-    ):
-        return values
-    start, second = (Fraction(str(value)) for value in values[:2])
-    exact_values = [float(start + index * (second - start)) for index in range(len(values))]
-    rounded = [
-        exact if exact == float(f"{exact:.{_FLOAT32_DIGITS}g}") else value
-        for exact, value in zip(exact_values, values, strict=True)
-    ]
-    # The error of an uncorrected item can exceed the step to a corrected one.
-    return values if values[0] < values[1] and rounded != sorted(set(rounded)) else rounded
+def _convert_numpy_float(name: str, value: Any) -> float:
+    """A float32 stands for its shortest decimal, not for its exact binary value."""
+    number = float(str(value))
+    digit_count = _PRESERVED_DIGITS.get(value.dtype.itemsize) if ".edges[" in name else None
+    if digit_count and not number.is_integer() and number != float(f"{number:.{digit_count}g}"):
+        raise InvalidRequest(
+            f"{name} is ambiguous: {number} has more than the {digit_count} digits that a "
+            f"{value.dtype} preserves; compute the edges in float64, or write them as strings"
+        )
+    return number
 
 
 def convert_argument(name: str, value: Any) -> Any:
@@ -41,10 +37,7 @@ def convert_argument(name: str, value: Any) -> Any:
     if isinstance(value, Mapping):
         return {str(key): convert_argument(f"{name}.{key}", item) for key, item in value.items()}
     if getattr(value, "ndim", 0) > 0:
-        array = value.__array__()
-        values = convert_argument(name, list(array))  # Its items keep their dtype.
-        is_float32_vector = array.ndim == 1 and array.dtype == "float32"
-        return _round_float32_range(array, values) if is_float32_vector else values
+        return convert_argument(name, list(value.__array__()))  # Its items keep their dtype.
     if isinstance(value, set | frozenset) and name.endswith(".cases") and len(value) > 1:
         raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
     if isinstance(value, list | tuple | range | set | frozenset):
@@ -56,8 +49,7 @@ def convert_argument(name: str, value: Any) -> Any:
             raise InvalidRequest(f"{name} must not be {value}")
         if not hasattr(value, "dtype"):
             return msgspec.to_builtins(value)
-        # A float32 stands for its shortest decimal, not for its exact binary value.
-        scalar = float(str(value)) if value.dtype.kind == "f" else value.tolist()
+        scalar = _convert_numpy_float(name, value) if value.dtype.kind == "f" else value.tolist()
         return msgspec.to_builtins(scalar)
     except (TypeError, ValueError, ArithmeticError):
         raise InvalidRequest(f"{name} must not have type {type(value).__name__}") from None

@@ -8,6 +8,7 @@ import time
 import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
+from functools import partial
 from numbers import Integral
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack
@@ -23,6 +24,7 @@ from stickystats.client.arguments import (
 )
 from stickystats.client.columns import format_value
 from stickystats.client.connections import ConnectionPool
+from stickystats.client.edges import ColumnScales
 from stickystats.client.endpoint import Response
 from stickystats.client.errors import (
     ConfigurationError,
@@ -101,6 +103,7 @@ class Client:
     ) -> None:
         self._pool = ConnectionPool(urls, token, ca_file)
         self._pinned_snapshots: dict[str, str] = {}
+        self._scales = ColumnScales()
         self.timeout_s = timeout_s
         self.retry_timeout_s = retry_timeout_s
         self.on_progress = on_progress
@@ -202,7 +205,8 @@ class Client:
         """
         snapshot = self._select_snapshot(dataset, snapshot)
         purpose = self.purpose if purpose in (None, "") else purpose
-        body = encode_request(dataset, statistics, snapshot, purpose, output)
+        find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
+        body = encode_request(dataset, statistics, snapshot, purpose, output, find_scale)
         if idempotency_key is not None:
             _check_idempotency_key(idempotency_key)
         # Without a key, a retry after a rotation would resolve a new snapshot and pay again. A
@@ -222,7 +226,8 @@ class Client:
     ) -> ReleaseEstimate:
         """Return the cost, margins and expected refusals of `release`, without charging."""
         snapshot = self._select_snapshot(dataset, snapshot)
-        body = encode_request(dataset, statistics, snapshot, self.purpose, output)
+        find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
+        body = encode_request(dataset, statistics, snapshot, self.purpose, output, find_scale)
         return self._call_api("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
 
     def search(
