@@ -1,0 +1,1 @@
+"""The event language. `compiler` turns text into the canonical form that `operations` defines."""

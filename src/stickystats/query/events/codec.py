@@ -1,0 +1,86 @@
+"""The encoding of a canonical form, which is JSON and is frozen by golden vectors.
+
+    {"nodes": [[OPERATION, [OPERAND_INDEX, ...]], ...], "outputs": [INDEX, ...], "version": 1}
+
+Nodes are in the order of `list_nodes`, so an operand precedes its users and no cycle can be
+written. Each output is a value per patient.
+"""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+
+from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, prefix_error
+from stickystats.query.events import operations as ops
+from stickystats.query.events.graph import Graph
+from stickystats.query.events.nodes import Node, list_nodes
+from stickystats.query.events.work import check_event_work
+from stickystats.query.limits import MAX_DEFINITION_BYTES
+from stickystats.query.predicate_codec import NOT_CANONICAL
+
+FORM_VERSION = 1
+
+_Indexes = list[Annotated[int, msgspec.Meta(ge=0)]]
+
+
+class _Form(msgspec.Struct, forbid_unknown_fields=True):
+    nodes: list[tuple[ops.Operation, _Indexes]]
+    outputs: _Indexes
+    version: int
+
+
+class _Header(msgspec.Struct):
+    version: ops.Units
+
+
+def encode_form(outputs: Sequence[Node], graph: Graph) -> bytes:
+    """Raises InvalidRequest, or its subclass TooLarge, for a form that `decode_form` refuses."""
+    if not outputs or any(node.fields or node.value_type.type == "codes" for node in outputs):
+        raise InvalidRequest("a form needs one or more outputs, each one value per patient")
+    check_event_work(outputs, graph.schema)
+    indexes = {node: index for index, node in enumerate(list_nodes(outputs))}
+    nodes = [(node.operation, [indexes[operand] for operand in node.operands]) for node in indexes]
+    encoded = msgspec.json.encode(_Form(nodes, [indexes[node] for node in outputs], FORM_VERSION))
+    _check_size(encoded)
+    return encoded
+
+
+def decode_form(encoded: bytes, graph: Graph) -> list[Node]:
+    """Return the outputs of untrusted bytes. Raises InvalidRequest, or its subclass TooLarge.
+
+    It checks types, overflow, code set digests, limits and work against the schema and vocabulary
+    of `graph`. It does not check that the form is fully simplified: another spelling is another
+    draw identity with its own charge.
+    """
+    _check_size(encoded)
+    nodes: list[Node] = []
+    try:
+        if (version := msgspec.json.decode(encoded, type=_Header).version) != FORM_VERSION:
+            raise InvalidRequest(
+                f"the version is {version}, and this version of stickystats reads {FORM_VERSION}"
+            )
+        form = msgspec.json.decode(encoded, type=_Form)
+        for operation, indexes in form.nodes:
+            nodes.append(graph.add_node(operation, *_get_nodes(nodes, indexes)))
+        outputs = _get_nodes(nodes, form.outputs)
+        is_canonical = encode_form(outputs, graph) == encoded
+    except InvalidRequest as error:
+        raise prefix_error("invalid event form", error) from None
+    except RecursionError:
+        raise TooLarge("invalid event form: its JSON is nested too deeply") from None
+    except (msgspec.MsgspecError, UnicodeError) as error:
+        raise InvalidRequest(f"invalid event form: {error}") from None
+    if not is_canonical:
+        raise InvalidRequest(NOT_CANONICAL)
+    return outputs
+
+
+def _get_nodes(nodes: list[Node], indexes: list[int]) -> list[Node]:
+    if max(indexes, default=-1) >= len(nodes):
+        raise InvalidRequest(f"an index after node {len(nodes) - 1} refers to no earlier node")
+    return [nodes[index] for index in indexes]
+
+
+def _check_size(encoded: bytes) -> None:
+    check_limit("the event form's size in bytes", len(encoded), MAX_DEFINITION_BYTES)

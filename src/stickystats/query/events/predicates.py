@@ -1,0 +1,154 @@
+"""Gives conditions their canonical form, with the simplifier of `where`.
+
+Each tested value becomes a derived column, named by its digest, so a condition is an ordinary
+predicate. A patient's column keeps its name, so a condition without events keeps its identity. A
+`code` becomes a `codes` column that holds one code, or none for null.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stickystats.query import predicate as predicates
+from stickystats.query.comparisons import Condition
+from stickystats.query.conditions import check_depth, conjoin_conditions, disjoin_conditions
+from stickystats.query.events import operations as ops
+from stickystats.query.events.expansion import SetExpression
+from stickystats.query.events.graph import Graph, check_expanded_size
+from stickystats.query.events.nodes import Node
+from stickystats.query.events.tables import DATE_COLUMNS
+from stickystats.query.events.value_types import ORDERED_TYPES
+from stickystats.query.predicate import Predicate
+from stickystats.query.schema import Column, Schema
+from stickystats.query.simplify import Simplifier
+
+DERIVED_PREFIX = "#"  # No declared column's name has this character.
+
+
+class Logical(NamedTuple):
+    """A three-valued condition that is not yet simplified."""
+
+    condition: Condition
+    size: int = 1  # Its number of tests. A definition that is used twice counts twice.
+
+    def negate(self) -> "Logical":
+        return Logical(self.condition.negate(), self.size)
+
+
+class DerivedSchema(Schema, frozen=True):
+    """The patients' schema, in which `get_column` also finds derived columns."""
+
+    derived_columns: dict[str, Column] = {}  # noqa: RUF012 (msgspec copies it per instance)
+
+    def get_column(self, name: str) -> Column:
+        return self.derived_columns.get(name) or super().get_column(name)
+
+
+class PredicateConverter:
+    """Converts values to columns, and predicates on those columns back to nodes."""
+
+    def __init__(self, graph: Graph, max_step_count: int) -> None:
+        patients = graph.schema.patients
+        self.graph = graph
+        self.schema = DerivedSchema(patients.dataset, patients.key, patients.columns)
+        self.simplifier = Simplifier(self.schema, max_step_count)
+        self.nodes_by_column: dict[str, Node] = {}
+        self._columns_by_node: dict[Node, Column] = {}
+
+    def declare_column(self, node: Node) -> Column:
+        if (column := self._columns_by_node.get(node)) is None:
+            column = node.value_type
+            if not isinstance(node.operation, ops.PatientColumn):
+                column = replace(_get_domain(node), name=DERIVED_PREFIX + node.digest.hex())
+                self.schema.derived_columns[column.name] = column
+            self._columns_by_node[node], self.nodes_by_column[column.name] = column, node
+        return column
+
+    def join_terms(self, terms: list[Logical], is_conjunction: bool) -> Logical:
+        check_expanded_size(size := sum([term.size for term in terms]))
+        self.graph.add_steps(size)
+        join_conditions = conjoin_conditions if is_conjunction else disjoin_conditions
+        return Logical(join_conditions([term.condition for term in terms]), size)
+
+    def build_truth_test(self, term: Logical, truth_value: bool | None) -> Logical:
+        """Return `term IS TRUE`, `term IS FALSE`, or for None `term IS NULL`."""
+        if truth_value is None:
+            tests = [self.build_truth_test(term, value) for value in (True, False)]
+            return self.join_terms(tests, is_conjunction=False).negate()
+        self.graph.add_steps(term.size)
+        check_depth(matches := term.condition[not truth_value])
+        return Logical(Condition(matches, self.simplifier.negate_predicate(matches)), term.size)
+
+    def simplify_term(self, term: Logical) -> Predicate:
+        """Return where `term` is true. Category leaves still hold indexes."""
+        self.graph.add_steps(term.size)
+        check_depth(term.condition.when_true)
+        return self.simplifier.simplify_predicate(term.condition.when_true)
+
+    def build_condition(self, term: Logical) -> Node:
+        return self.convert_predicate(self.simplify_term(term))
+
+    def build_boolean(self, term: Logical) -> Node:
+        """Return `term` as a value, which unlike a condition can be null."""
+        when_true, when_false = self.simplify_term(term), self.simplify_term(term.negate())
+        match when_true:
+            case predicates.RangeSet(name, "boolean", _, [(1, 1)], False):
+                if when_false == replace(when_true, ranges=((0, 0),)):
+                    return self.nodes_by_column[name]
+        is_true = self.build_truth_test(term, True)
+        if when_false == self.simplify_term(is_true.negate()):
+            return self.convert_predicate(when_true)
+        is_known = self.build_condition(
+            self.join_terms([term, term.negate()], is_conjunction=False)
+        )
+        return self.graph.add_node(ops.If(), is_known, self.build_boolean(is_true))
+
+    def convert_predicate(self, predicate: Predicate) -> Node:
+        """`predicate` is simplified."""
+        add_node = self.graph.add_node
+        if isinstance(predicate, predicates.Constant):
+            return add_node(ops.Scalar("boolean", int(predicate.value)))
+        if isinstance(predicate, predicates.Compound):
+            operation = ops.And() if isinstance(predicate, predicates.And) else ops.Or()
+            return add_node(operation, *map(self.convert_predicate, predicate.terms))
+        subject = self.nodes_by_column[predicate.column]
+        leaf = self.simplifier.name_categories(predicate)
+        if isinstance(leaf, predicates.CategorySet):
+            return add_node(ops.InValues(leaf.values, leaf.includes_null), subject)
+        if isinstance(leaf, predicates.HasCode):
+            expression = SetExpression(leaf.codes, leaf.prefixes)
+            digest = self.graph.expander.expand_set(None, expression).digest
+            code_set = add_node(ops.CodeSet(expression, digest))
+            return add_node(ops.HasCode(leaf.negated), subject, code_set)
+        assert isinstance(leaf, predicates.RangeSet)
+        if isinstance(subject.operation, ops.HasCode):
+            is_negated = subject.operation.negated != (leaf.ranges == ((0, 0),))
+            return add_node(ops.HasCode(is_negated), *subject.operands)
+        self.graph.add_steps(len(leaf.ranges))
+        ranges = [
+            (None if low == -ops.MAX_UNITS else low, None if high == ops.MAX_UNITS else high)
+            for low, high in leaf.ranges
+        ]
+        return add_node(ops.InRanges(tuple(ranges), leaf.includes_null), subject)
+
+
+def _get_domain(node: Node) -> Column:
+    """Return the domain over which tests of `node` are simplified. Frozen by golden vectors.
+
+    It has declared bounds only. Inferred bounds depend on `max_events` and on the precision of the
+    interval arithmetic, and neither may change a statistic's identity.
+    """
+    column = node.value_type
+    if column.type == "code":
+        return Column(column.name, "codes")
+    if column.type not in ORDERED_TYPES:
+        return column
+    match node.operation:
+        case ops.Count() | ops.Aggregate("count_distinct"):
+            return replace(column, maximum=ops.MAX_UNITS)
+        # SetDates gives the date columns inferred bounds.
+        case ops.Field(name) | ops.Aggregate("only" | "min" | "max", name) if (
+            name not in DATE_COLUMNS
+        ):
+            return column
+    return replace(column, minimum=-ops.MAX_UNITS, maximum=ops.MAX_UNITS)

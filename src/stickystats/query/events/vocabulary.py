@@ -1,0 +1,33 @@
+"""What the event language needs from a vocabulary."""
+
+from collections.abc import Collection, Iterable
+from typing import Protocol
+
+from stickystats.query.schema import Column
+
+
+class Vocabulary(Protocol):
+    """`system` is a key of CODE_SYSTEMS, and every code has that system's official spelling.
+
+    Results may have any order and may repeat codes. Callers stop iterating at their limits, so a
+    large result must be produced lazily.
+    """
+
+    def has_system(self, system: str) -> bool: ...
+
+    def get_domain(self, system: str, code: str) -> str | None:
+        """Return None for an unknown code, and "" for a known code without a domain."""
+
+    def iterate_codes(self, system: str, prefix: str) -> Iterable[str]:
+        """Yield the known codes that start with `prefix`."""
+
+    def iterate_descendants(self, system: str, codes: Collection[str]) -> Iterable[str]:
+        """Yield the valid concepts below any of `codes`, at any distance."""
+
+    def iterate_source_codes(self, system: str, codes: Collection[str]) -> Iterable[str]:
+        """Yield the concepts that have a valid "Maps to" relationship to any of `codes`."""
+
+
+def get_vocabulary_system(column: Column) -> str | None:
+    """Return the column's system, if its stored codes are spelled as a vocabulary's are."""
+    return column.system if column.normalize else None
