@@ -111,7 +111,7 @@ class OfflineGroup:
             shutil.copy(self.config.data_directory / DATABASE_NAME, config.data_directory)
 
     def _write_checkpoint(self) -> None:
-        checkpoint = self._replicated.create_checkpoint()
+        checkpoint = self._replicated.create_checkpoint(origin_names=frozenset())
         self.database.write_checkpoint(checkpoint, self._overlay.freeze_rows())
         self._overlay.release_frozen_rows()
 

@@ -11,6 +11,7 @@ from stickystats.cluster.status import NodeStatus
 
 def create_status(name, state="recovering", **details):
     defaults = {"is_diverged": False, "is_disputed": True, "leader": "a", "differing_replicas": []}
+    defaults["needs_state_transfer"] = False
     return NodeStatus(name, "site-01", 1, state, "", "", "", defaults | details)
 
 
@@ -18,7 +19,11 @@ def create_status(name, state="recovering", **details):
     ("other_statuses", "message"),
     [
         ([create_status("a", "leader", is_disputed=False), create_status("c")], "still comparing"),
-        ([*map(create_status, "acd"), create_status("e", "down")], "e, which is down"),
+        ([create_status("a"), create_status("c", "down")], "would lose its quorum"),
+        (
+            [create_status("a", "down"), *(create_status(name, leader="c") for name in "cde")],
+            "not known to differ from a running replica",
+        ),
     ],
 )
 def test_resync_refuses_while_a_dispute_is_incomplete(monkeypatch, other_statuses, message):

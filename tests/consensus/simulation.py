@@ -17,9 +17,13 @@ SLOW_RESOURCES = [
 
 
 class Simulation:
+    cluster_type = RaftCluster
+    replica_counts = (3, 5, 3, 3, 5, 3, 1)
+    module_name = "simulation"
+
     def __init__(self, seed):
-        replica_count = (3, 5, 3, 3, 5, 3, 1)[seed % 7]
-        self.cluster = RaftCluster(replica_count, seed, broadcasts_commit=seed % 2 == 0)
+        replica_count = self.replica_counts[seed % len(self.replica_counts)]
+        self.cluster = self.cluster_type(replica_count, seed, broadcasts_commit=seed % 2 == 0)
         self.random = self.cluster.random
         self.statistics = Counter()
         self._backups = {name: [Files()] for name in self.cluster.nodes}
@@ -45,13 +49,7 @@ class Simulation:
 
     def run(self):
         cluster = self.cluster
-        self._send_request()
-        self._inject_fault()
-        cluster.run_for(FAULT_PHASE_MS)
-        self._stop_faults()
-        cluster.run_for(3500)  # until the last delayed duplicate has arrived
-        for name in cluster.nodes:
-            cluster.start(name)
+        self._run_faults()
         cluster.settle(RECOVERY_TIMEOUT_MS)
         cluster.commit(b"last")
         cluster.settle()
@@ -67,6 +65,16 @@ class Simulation:
         self.statistics.update(commands=len(cluster.history), reads=cluster.read_count)
         self.statistics.update(f"election: {it}" for it in cluster.election_reasons.values())
         return self.statistics
+
+    def _run_faults(self):
+        cluster = self.cluster
+        self._send_request()
+        self._inject_fault()
+        cluster.run_for(FAULT_PHASE_MS)
+        self._stop_faults()
+        cluster.run_for(3500)  # until the last delayed duplicate has arrived
+        for name in cluster.nodes:
+            cluster.start(name)
 
     def _stop_faults(self):
         cluster = self.cluster
@@ -181,13 +189,14 @@ class Simulation:
         self.cluster.call(node.name, lambda replica: replica.transfer_leadership())
 
 
-def run_seeds(seeds):
+def run_seeds(seeds, simulation_type=Simulation):
     statistics = Counter()
     for seed in seeds:
         try:
-            statistics += Simulation(seed).run()
+            statistics += simulation_type(seed).run()
         except Exception as error:
-            error.add_note(f"replay: python -m tests.consensus.simulation {seed} 1")
+            module_name = simulation_type.module_name
+            error.add_note(f"replay: python -m tests.consensus.{module_name} {seed} 1")
             raise
     return statistics
 

@@ -2,7 +2,6 @@ import pytest
 
 from stickystats.consensus.comparison import LogicalView
 from stickystats.consensus.messages import Digest, Row
-from tests.support.memory_disk import Files
 from tests.support.raft_cluster import RaftCluster
 
 
@@ -181,27 +180,6 @@ def test_leader_with_a_hung_disk_is_replaced_at_any_distance():
     cluster.run_for(8000)
     assert cluster.nodes[name].replica.is_disk_stalled()
     assert cluster.get_leader() not in (None, name)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copied state counts as a vote")
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_copy_of_a_wrong_record_does_not_outvote_the_correct_one(is_restarted):
-    cluster = start_group()
-    commit_commands(cluster)
-    cluster.run_for(5000)
-    leader = cluster.get_leader()
-    correct_name, copy_name = sorted(cluster.nodes.keys() - {leader})
-    change_record(cluster, leader, 10)
-    cluster.crash(copy_name)
-    cluster.nodes[copy_name].disk.restore(Files())
-    start_replica(cluster, copy_name)
-    cluster.run_until(lambda: cluster.nodes[copy_name].replica.checkpoints.install_count)
-    if is_restarted:
-        cluster.crash(copy_name)
-        start_replica(cluster, copy_name)
-    cluster.run_for(30_000)
-    assert correct_name not in list_diverged_names(cluster)
-    assert cluster.nodes[leader].replica.comparison.is_suspended
 
 
 def drop_first_digest(monkeypatch, comparison, peer, matches_range):

@@ -96,8 +96,8 @@ def test_two_differing_replicas_answer_nothing_until_a_remedy(create_network, tm
     else:
         rewrite_checkpoint(network, names[2], change_expiry)
         network.start_node(names[2])
-        wait_until(lambda: any(map(resync_replica, names)))
-        wait_until(lambda: "its state has diverged" in get_status_text(network))
+        for name in names[1:]:
+            wait_until(partial(resync_replica, name))
     leader = network.get_leader("coordinator")
     assert ages.request_new_counts(network, node=leader) == {"site-01": ("s1", 10)}
 
@@ -115,15 +115,17 @@ def test_copy_of_a_disputed_state_decides_no_dispute(create_network, tmp_path):
     assert result.returncode == 1 and "has a quorum" in result.stderr
     network.wipe_node(names[2])
     network.start_node(names[2])
-    wait_until(lambda: get_details(network, names[2])["leader"])
-    with pytest.raises(TimeoutError):
-        wait_until(lambda: get_details(network, names[2])["state_transfer_count"], timeout_s=3)
+    wait_until(lambda: get_details(network, names[2])["is_disputed"])
+    assert get_details(network, names[2])["copied_from"]
+    assert not any(get_details(network, name)["is_diverged"] for name in names)
     wait_until(lambda: run_command("cluster", "resync", *arguments, check=False).returncode == 0)
+    if names[1] in get_details(network, names[2]).get("copied_from", ()):
+        run_command("cluster", "resync", network.directory, "--node", names[2])
     network.start_all()
     assert ages.get_settled_budgets(network) == budgets
 
 
-def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, tmp_path):
+def test_resync_never_discards_the_only_copy_of_a_release(create_network, tmp_path):
     network = start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
     ages.request_new_counts(network)
     name, release_id, revocation_id = "coordinator-r3", bytes(32), b"invitation"
@@ -140,46 +142,52 @@ def test_resync_asks_before_it_drops_a_release_of_the_minority(create_network, t
     assert network.get_release(release_id.hex(), node="coordinator-r1").status == 404
     arguments = ("cluster", "resync", network.directory, "--node")
     assert run_command(*arguments, "coordinator-r1", check=False).returncode == 1
-    unconfirmed = run_command(*arguments, name, check=False)
-    assert unconfirmed.returncode == 1
-    assert f"the saved release {release_id.hex()}" in unconfirmed.stdout
-    assert f"the revocation {revocation_id.hex()}" in unconfirmed.stdout
+    refusal = run_command(*arguments, name, "--yes", check=False)
+    assert refusal.returncode == 1
+    assert f"the saved release {release_id.hex()}" in refusal.stdout
+    assert f"the revocation {revocation_id.hex()}" in refusal.stdout
     assert not (network.get_data_directory(name) / "damaged").exists()
-    run_command(*arguments, name, "--yes")
+    network.wipe_node(name)
     network.start_all()
     assert ages.request_new_counts(network, node=name) == {"site-01": ("s1", 10)}
 
 
-def test_resync_that_decides_a_dispute_lists_what_every_follower_holds(create_network, tmp_path):
+@pytest.mark.parametrize("index", [0, 1])
+def test_resync_after_a_reboot_keeps_the_state_with_more_records(create_network, tmp_path, index):
     network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
     ages.request_new_counts(network)
     names = network.get_names("site-01")
 
-    def add_revocation(name, checkpoint):
+    holder, revocation = names[index], f"the revocation {b'invitation'.hex()}"
+
+    def add_revocation(checkpoint):
         state = decode_state(checkpoint.state, SiteState)
-        state.revocation_ids.append(name.encode())
+        state.revocation_ids.append(b"invitation")
         return replace(checkpoint, state=encode_state(state)), []
 
-    change_checkpoint(network, names[1], remove_charges, running_count=2)
+    def resync_replica(name):
+        arguments = ("cluster", "resync", network.directory, "--node", name)
+        return run_command(*arguments, check=False)
+
+    change_checkpoint(network, holder, add_revocation, running_count=2)
     wait_until(lambda: all(get_details(network, name)["is_disputed"] for name in names[:2]))
     network.wipe_node(names[2])
     for name in names:
         network.reboot_node(name)
-    for name in names[:2]:
-        rewrite_checkpoint(network, name, partial(add_revocation, name))
     network.start_node(*names)
-    leader = wait_until(lambda: get_details(network, names[2])["leader"])
-    (follower,) = set(names[:2]) - {leader}
+    wait_until(lambda: all(get_details(network, name)["differing_replicas"] for name in names))
     assert "override-quorum" not in get_status_text(network)
 
-    arguments = ("cluster", "resync", network.directory, "--node", names[2])
-    result = run_command(*arguments, check=False)
-    assert result.returncode == 1
-    assert f"the revocation {follower.encode().hex()}" in result.stdout
-    assert leader.encode().hex() not in result.stdout
-    assert not get_details(network, names[2])["state_transfer_count"]
-    run_command(*arguments, "--yes")
-    wait_until(lambda: f"{follower}: its state has diverged" in get_status_text(network))
+    result = resync_replica(holder)
+    assert result.returncode == 1 and revocation in result.stdout
+    for name in get_details(network, holder)["differing_replicas"]:
+        wait_until(lambda name=name: resync_replica(name).returncode == 0)
+    network.start_all()
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+    network.kill_node(*names)
+    for name in names:
+        with create_database(network.get_data_directory(name)) as database:
+            assert b"invitation" in decode_state(database.open().state, SiteState).revocation_ids
 
 
 @pytest.mark.parametrize(

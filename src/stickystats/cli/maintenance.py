@@ -26,7 +26,8 @@ OperatorConfigOption = Annotated[
 RESYNC_ADVICE = """\
 Carry them over first, and run this again. `stickystats cluster reconcile --repair` at each site
 returns releases and charges to the coordinator, and `stickystats site restore` returns charges to a
-site. Repeat any other change yourself, and replace each listed token."""
+site. Repeat any other change yourself, and replace each listed token. If no majority agrees, resync
+the replicas that lack these records instead."""
 
 OVERRIDE_RISK = """\
 This makes {name} vote as if its disk were complete. If it is not, entries that only the
@@ -93,18 +94,22 @@ def override_quorum(
 def resync_replica(
     directory: ClusterDirectory, node: RequiredNodeOption, is_confirmed: YesOption = False
 ) -> None:
-    """Replace a diverged replica's state with the leader's. Its old files stay in damaged/."""
+    """Replace a diverged replica's state with a peer's. Its old files stay in damaged/."""
     from stickystats.cluster import resync
 
-    def confirm_loss(commitments_by_replica: dict[str, list[str]]) -> None:
-        for name, commitments in commitments_by_replica.items():
-            heading = f"{name} has, and the leader lacks:"
-            print(heading, *map(escape_controls, commitments), sep="\n  ")
-        print(RESYNC_ADVICE)
-        confirm_action("Continue without these?", is_confirmed)
+    def confirm_source(plan: resync.ResyncPlan) -> None:
+        heading = f"{node} and another replica have, and {plan.source.name} lacks:"
+        print(heading, *map(escape_controls, plan.missing_commitments), sep="\n  ")
+        confirm_action(f"Copy the state of {plan.source.name}?", is_confirmed)
 
-    resync.resync_replica(directory, node, confirm_loss)
-    print(f"{node} is copying the leader's state. Then run `stickystats cluster reconcile`.")
+    try:
+        source = resync.resync_replica(directory, node, confirm_source).source
+    except resync.OnlyCopyError as error:
+        print(f"Only {node} has:", *map(escape_controls, error.commitments), sep="\n  ")
+        print(RESYNC_ADVICE)
+        raise
+    print(f"{node} is copying the state of {source.name}. Resync any other replica that differs.")
+    print("Then run `stickystats cluster reconcile`.")
 
 
 @app.command("replace")

@@ -1,8 +1,9 @@
-"""Replaces a diverged replica's state with its leader's. The replica keeps its old files."""
+"""Replaces a diverged replica's state with a peer's, unless that would lose a commitment."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import uvloop
@@ -11,7 +12,6 @@ from stickystats.cluster.processes import select_nodes
 from stickystats.cluster.restart import wait_for_boot
 from stickystats.cluster.status import Node, NodeStatus, StatusClient, list_members
 from stickystats.runtime.commitments import (
-    ALLOW_TRANSFER_METHOD,
     CHECK_METHOD,
     DISCARD_METHOD,
     LIST_METHOD,
@@ -20,79 +20,99 @@ from stickystats.runtime.commitments import (
 from stickystats.runtime.net.rpc import RpcUnavailable
 
 
-def resync_replica(
-    directory: Path, name: str, confirm_loss: Callable[[dict[str, list[str]]], None]
-) -> None:
-    """`confirm_loss` gets any commitments that the leader lacks, by replica name. It may raise."""
+class ResyncPlan(NamedTuple):
+    leader: Node
+    source: Node
+    missing_commitments: list[str]  # Those that `source` lacks. Another replica has each.
+
+
+class OnlyCopyError(ValueError):
+    def __init__(self, name: str, commitments: list[str]) -> None:
+        super().__init__(f"{name} has records that no other running replica has; nothing changed")
+        self.commitments = commitments
+
+
+def resync_replica(directory: Path, name: str, confirm: Callable[[ResyncPlan], None]) -> ResyncPlan:
+    """`confirm` is called if the plan has `missing_commitments`. It may raise."""
     nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
     members = [member for member in nodes if member.name in node.config.peers]
-    leader, missing = uvloop.run(_plan_resync(node, members))
-    if missing:
-        confirm_loss(missing)
-    uvloop.run(_discard_state(node, leader))
+    plan = uvloop.run(_plan_resync(node, members))
+    if plan.missing_commitments:
+        confirm(plan)
+        # The replica with the other copy may have been emptied during the prompt.
+        plan = uvloop.run(_plan_resync(node, members))
+    uvloop.run(_discard_state(node, plan))
+    return plan
 
 
-def _is_state_source(status: NodeStatus) -> bool:
-    is_leader = status.state == "leader" or status.is_disputed_leader
-    return is_leader and not status.details["is_diverged"]
-
-
-async def _plan_resync(node: Node, members: list[Node]) -> tuple[Node, dict[str, list[str]]]:
-    """Return the leader whose state `node` would copy, and the commitments that it lacks."""
+async def _plan_resync(node: Node, members: list[Node]) -> ResyncPlan:
     async with StatusClient() as client:
-        (status,) = await client.get_statuses([node])
-        if status.details.get("is_disputed") and _is_state_source(status):
-            await client.call(node, "transfer_leadership")
         statuses = {status.name: status for status in await client.get_statuses(members)}
-        details = statuses[node.name].details
-        leader = next((it for it in members if _is_state_source(statuses[it.name])), None)
-        if "error" in details:
-            raise ValueError(f"cannot call {node.name}: {details['error']}")
-        if leader is None or leader == node:
-            raise ValueError(f"{node.config.group} has no other leader whose state it could copy")
-        is_disputed = statuses[leader.name].is_disputed_leader
-        # After a restart, a disputed group may be unable to commit, and so to compare its states.
-        is_comparison_missing = is_disputed and not any(
-            it.details.get("differing_replicas")
-            for it in statuses.values()
-            if it.name != leader.name
+        nodes = {member.name: member for member in members if statuses[member.name].state != "down"}
+        leader_name, source_names = _select_sources(statuses[node.name], statuses)
+        peers = [member for member in nodes.values() if member != node]
+        missing = await _list_missing_commitments(client, node, peers)
+    if only_copies := set.intersection(*map(set, missing.values())):
+        raise OnlyCopyError(node.name, sorted(only_copies))
+    source_name = min(source_names, key=lambda name: (len(missing[name]), name != leader_name))
+    return ResyncPlan(nodes[leader_name], nodes[source_name], missing[source_name])
+
+
+def _select_sources(target: NodeStatus, statuses: dict[str, NodeStatus]) -> tuple[str, list[str]]:
+    """Return the name of the leader, and of each replica whose state `target` may copy."""
+    if "error" in target.details:
+        raise ValueError(f"cannot call {target.name}: {target.details['error']}")
+    down_names = [name for name, status in statuses.items() if status.state == "down"]
+    if down_names and 2 * (len(down_names) + 1) >= len(statuses):
+        raise ValueError(
+            f"{target.group} would lose its quorum; start or replace {down_names[0]} first"
         )
-        is_differing = leader.name in details["differing_replicas"]
-        if not (details["is_diverged"] or is_differing or is_comparison_missing):
-            raise ValueError(f"{node.name} is not known to differ from the leader, {leader.name}")
-        if not (details["is_diverged"] or is_disputed):
+    candidates = [
+        status
+        for status in statuses.values()
+        if status.state != "down" and not status.details["is_diverged"]
+    ]
+    leaders = (item for item in candidates if item.state == "leader" or item.is_disputed_leader)
+    if (leader := next(leaders, None)) is None:
+        raise ValueError(f"{target.group} has no leader whose state {target.name} could copy")
+    if target.details["is_diverged"]:
+        return leader.name, [leader.name]
+    differing_names = target.details["differing_replicas"]
+    if not leader.is_disputed_leader:
+        if leader.name in differing_names:
             raise ValueError(f"{leader.name} is still comparing the states; run this again")
-        down_names = [name for name, status in statuses.items() if status.state == "down"]
-        if down_names and 2 * (len(down_names) + 1) >= len(members):
-            raise ValueError(
-                f"{node.config.group} would lose its quorum; start or replace {down_names[0]} first"
-            )
-        if down_names and is_disputed:
-            raise ValueError(
-                f"the leader's state may overrule that of {down_names[0]}, which is down; "
-                "start or replace it first"
-            )
-        # In a dispute, the copy can give the leader's state a majority over every other replica's.
-        holders = [it for it in members if it != leader] if is_disputed else [node]
-        missing = {it.name: await _list_missing_commitments(client, it, leader) for it in holders}
-        return leader, {name: commitments for name, commitments in missing.items() if commitments}
+        raise ValueError(f"{target.name} is not known to differ from the leader, {leader.name}")
+    if source_names := [status.name for status in candidates if status.name in differing_names]:
+        return leader.name, source_names
+    if target.details["needs_state_transfer"]:  # So it cannot compare its state.
+        return leader.name, [leader.name]
+    raise ValueError(f"{target.name} is not known to differ from a running replica")
 
 
-async def _list_missing_commitments(client: StatusClient, holder: Node, leader: Node) -> list[str]:
-    missing: list[str] = []
+async def _list_missing_commitments(
+    client: StatusClient, holder: Node, peers: Sequence[Node]
+) -> dict[str, list[str]]:
+    """Return the commitments of `holder` that each of `peers` lacks, by its name."""
+    missing: dict[str, list[str]] = {peer.name: [] for peer in peers}
     next_key: bytes | None = b""
     while next_key is not None:
         page = msgspec.convert(await client.call(holder, LIST_METHOD, next_key), CommitmentPage)
-        missing += await client.call(leader, CHECK_METHOD, msgspec.msgpack.encode(page))
+        payload = msgspec.msgpack.encode(page)
+        for peer in peers:
+            missing[peer.name] += await client.call(peer, CHECK_METHOD, payload)
         next_key = page.next_key
     return missing
 
 
-async def _discard_state(node: Node, leader: Node) -> None:
+async def _discard_state(node: Node, plan: ResyncPlan) -> None:
     async with StatusClient() as client:
-        await client.call(leader, ALLOW_TRANSFER_METHOD)
+        if plan.leader != plan.source:  # Only a leader transfers its state.
+            successor = plan.source.name
+            status = await client.call(plan.leader, "transfer_leadership", successor.encode())
+            if status["leader"] != successor:
+                raise ValueError(f"{successor} did not become the leader; run this again")
         (previous,) = await client.get_statuses([node])
         with suppress(RpcUnavailable):  # The connection may close first; the boot id decides.
             await client.call(node, DISCARD_METHOD)
-        await wait_for_boot(client, node, previous, lambda it: not it.details["is_diverged"])
+        await wait_for_boot(client, node, previous, lambda item: not item.details["is_diverged"])

@@ -13,10 +13,13 @@ from functools import partial
 from math import inf
 from typing import Any
 
+from msgspec.structs import replace
+
 from stickystats.consensus.disk import Disk, DiskJob, get_first_revision
 from stickystats.consensus.machine import Machine
-from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Row
+from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Dispute, Row
 from stickystats.consensus.overlay import Overlay
+from stickystats.consensus.provenance import Provenance
 from stickystats.consensus.raft import Raft
 
 # Every checkpoint stores the whole state, which grows with a backlog. So a checkpoint waits for
@@ -37,7 +40,10 @@ class Download:
 
 
 class Checkpoints:
-    def __init__(self, raft: Raft, machine: Machine, overlay: Overlay, disk: Disk) -> None:
+    def __init__(
+        self, raft: Raft, machine: Machine, overlay: Overlay, disk: Disk, provenance: Provenance
+    ) -> None:
+        self._provenance = provenance
         self._raft = raft
         self._machine = machine
         self._overlay = overlay
@@ -55,6 +61,7 @@ class Checkpoints:
         self._request_count = 0
         self._requests: dict[str, ChunkRequest] = {}
         self.obsolete_segment_numbers: list[int] = []
+        self.get_dispute: Callable[[], Dispute] = Dispute
 
     def get_deadline_ms(self) -> float:
         if self._is_job_running:
@@ -148,7 +155,7 @@ class Checkpoints:
         return size_bytes >= self._size_limit_bytes or raft.now_ms >= self._checkpoint_deadline_ms
 
     def _start_checkpoint(self) -> DiskJob:
-        checkpoint = self._machine.create_checkpoint()
+        checkpoint = self._machine.create_checkpoint(self._provenance.origin_names)
         rows = self._overlay.freeze_rows()
         self._checkpoint_deadline_ms, self._state_bytes = inf, len(checkpoint.state)
 
@@ -164,7 +171,8 @@ class Checkpoints:
     def _send_chunk(
         self, requester: str, request: ChunkRequest, result: tuple[list[Row], Checkpoint | None]
     ) -> None:
-        self._raft.outbox.append((requester, Chunk(request.term, request.request_id, *result)))
+        chunk = Chunk(request.term, request.request_id, *result, self.get_dispute())
+        self._raft.outbox.append((requester, chunk))
 
     def _continue_download(self, leader_name: str) -> DiskJob | None:
         raft, download = self._raft, self._download
@@ -178,7 +186,7 @@ class Checkpoints:
         stage_rows = partial(self._database.stage_rows, download.next_revision, chunk.rows)
         if chunk.checkpoint is not None:
             self._download = None
-            return self._start_install(stage_rows, chunk.checkpoint)
+            return self._start_install(stage_rows, chunk.checkpoint, leader_name)
         download.next_revision = chunk.rows[-1].revision + 1
         self._request_next_chunk(leader_name, download)
         return self._create_job(stage_rows, lambda _: None)
@@ -192,13 +200,16 @@ class Checkpoints:
 
     def _send_request(self, leader_name: str, download: Download) -> None:
         raft = self._raft
-        request = ChunkRequest(download.term, download.request_id, download.next_revision)
+        has_state = self._machine.applied_index > 0
+        request = ChunkRequest(
+            download.term, download.request_id, download.next_revision, has_state
+        )
         raft.outbox.append((leader_name, request))
         download.timeout_ms = min(2 * download.timeout_ms, 4 * raft.settings.election_timeout_ms)
         download.deadline_ms = raft.now_ms + download.timeout_ms
 
     def _start_install(
-        self, stage_rows: Callable[[], None], checkpoint: Checkpoint
+        self, stage_rows: Callable[[], None], checkpoint: Checkpoint, leader_name: str
     ) -> DiskJob | None:
         raft = self._raft
         if checkpoint.index <= raft.commit_index:
@@ -206,6 +217,9 @@ class Checkpoints:
             raft.follower.needs_state_transfer = False
             return None
         self._machine.check_ancestry(checkpoint)
+        # One transaction stores the copy and its origins. Otherwise a crash could give it a vote.
+        origin_names = self._provenance.merge_origins(checkpoint) | {leader_name}
+        checkpoint = replace(checkpoint, origin_names=origin_names)
         self._is_installing = True
         self._database.set_pinned(True)
 
@@ -221,5 +235,6 @@ class Checkpoints:
             self._checkpoint_deadline_ms = inf
             raft.install_checkpoint(checkpoint.index, checkpoint.term)
             self._machine.restore_checkpoint(checkpoint)
+            self._provenance.restore_checkpoint(checkpoint)
 
         return self._create_job(install_checkpoint, complete_install)

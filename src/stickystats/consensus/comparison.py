@@ -5,6 +5,7 @@ replica computes that digest when it has applied exactly that entry, and sends i
 digest differs from a majority's has *diverged*. Its log is still right, so it goes on voting and
 acknowledging, but it answers no read, does no work for the application, and does not lead.
 Replicas that differ while no majority agrees are *disputed*, and suspend the same work.
+A replica that copied its state adds no vote to its source's: see `provenance`.
 """
 
 import logging
@@ -18,7 +19,8 @@ import msgspec
 
 from stickystats.consensus.interface import Records
 from stickystats.consensus.machine import Machine
-from stickystats.consensus.messages import Digest, DigestRequest
+from stickystats.consensus.messages import ChunkRequest, Digest, DigestRequest, Dispute, KeyRange
+from stickystats.consensus.provenance import Provenance, has_independent_majority
 from stickystats.consensus.raft import Raft
 
 STATE_INTERVAL_MS = 2000  # Also the timeout of a round.
@@ -41,13 +43,6 @@ class LogicalView(NamedTuple):
     get_record_commitment: Callable[[bytes], str | None] = lambda key: None
 
 
-class Dispute(NamedTuple):
-    """The comparisons in which replicas have differed, and that still await a majority."""
-
-    covers_state: bool = False
-    first_key: bytes | None = None  # Of a range of records.
-
-
 def encode_state(description: object) -> bytes:
     """Sort dicts and sets. The JSON encoder alone sorts only dicts with `str` keys."""
     converted = msgspec.to_builtins(description, str_keys=True, order="deterministic")
@@ -60,16 +55,19 @@ def encode_record(key: bytes, content: object) -> bytes:
 
 
 class Comparison:
-    def __init__(self, raft: Raft, machine: Machine, records: Records) -> None:
+    def __init__(
+        self, raft: Raft, machine: Machine, records: Records, provenance: Provenance
+    ) -> None:
         self._raft = raft
         self._machine = machine
         self._records = records
+        self._provenance = provenance
+        self._digest_restore_count = 0  # `provenance.restore_count` at this replica's last digest.
         self.view: LogicalView | None = None
         self.diverged_names: set[str] = set()  # This replica's own name is never removed.
         self.differing_names: set[str] = set()  # Peers that differ from this replica.
         self.was_disputed = False  # Its reads were dropped, so only a restart resumes it.
         self.dispute = Dispute()
-        self.is_resync_source = False  # The operator has chosen this state to end a dispute.
         self.due_index = -1  # `send_digest` must run when exactly this index is applied.
         self._request: DigestRequest | None = None
         self._digests: dict[str, Digest] = {}  # The latest of each replica.
@@ -92,10 +90,15 @@ class Comparison:
     def is_suspended(self) -> bool:
         return self.was_disputed or self.is_diverged
 
-    @property
-    def allows_state_transfer(self) -> bool:
-        """A copy of a disputed state would agree with it, and could give it a false majority."""
-        return not self.is_diverged and (self.is_resync_source or not self.is_disputed)
+    def allows_transfer(self, request: ChunkRequest) -> bool:
+        """A disputed state never overwrites another, which may be the correct one."""
+        return not self.is_diverged and not (self.is_disputed and request.has_state)
+
+    def add_dispute(self, dispute: Dispute) -> None:
+        covers_state, first_key = self.dispute
+        first_key = dispute.first_key if first_key is None else first_key
+        self.dispute = Dispute(covers_state or dispute.covers_state, first_key)
+        self.was_disputed |= self.is_disputed
 
     def request_round(self) -> None:
         """Compare the state again although no entry is new, because a replica has connected."""
@@ -109,6 +112,7 @@ class Comparison:
         if request is None or request.term != raft.term:
             compares_state = True
         elif self._is_round_complete():
+            self._rewind_pass(request)
             is_due = raft.now_ms >= self._state_request_ms + STATE_INTERVAL_MS
             compares_state = is_due and self._compared_index != raft.log.last_index
         elif raft.now_ms >= self._request_ms + STATE_INTERVAL_MS:
@@ -159,11 +163,31 @@ class Comparison:
         # After a quorum override, an applied entry of an earlier term can have the same index.
         if self._machine.applied_term == request.term:
             value = self._compute_digest(request.key_range)
+            provenance = self._provenance
+            self._digest_restore_count = provenance.restore_count
             digest = Digest(
-                request, value, raft.boot.nonce, self.is_diverged, self.dispute.first_key
+                request,
+                value,
+                raft.boot.nonce,
+                self.is_diverged,
+                self.dispute.first_key,
+                provenance.origin_names,
+                provenance.unconfirmed_key,
             )
             raft.outbox.extend((name, digest) for name in raft.peer_names)
             self.receive(raft.name, digest)
+
+    def _rewind_pass(self, request: DigestRequest) -> None:
+        """Return to the first record that a copy needs confirmed, if the group can confirm any."""
+        answers = self._get_answers()
+        keys = [
+            key
+            for name in answers.keys() - self.diverged_names
+            if (key := self._digests[name].unconfirmed_key) is not None
+            and (request.key_range is None or key < request.key_range[0])
+        ]
+        if keys and self._find_majority_value(answers):
+            self._next_key, self._pass_end_ms = min(self._next_key, *keys), -inf
 
     def _find_range_end(self) -> bytes | None:
         size_bytes = 0
@@ -173,7 +197,7 @@ class Comparison:
             size_bytes += len(value)
         return None
 
-    def _compute_digest(self, key_range: tuple[bytes, bytes | None] | None) -> bytes:
+    def _compute_digest(self, key_range: KeyRange | None) -> bytes:
         assert self.view is not None
         if key_range is None:
             return sha256(encode_state(self.view.describe_state())).digest()
@@ -194,8 +218,15 @@ class Comparison:
         return len(names) > 1 and names >= expected_names
 
     def _find_majority_value(self, answers: dict[str, bytes]) -> bytes | None:
+        """Copies count only if no replica remains that could contradict them."""
         ((value, count),) = Counter(answers.values()).most_common(1)
-        return value if 2 * count > len(self._raft.peer_names) + 1 else None
+        names = {self._raft.name, *self._raft.peer_names}
+        origins = {
+            name: self._digests[name].origin_names for name in answers if answers[name] == value
+        }
+        is_unanimous = 2 * count > len(names) and origins.keys() >= names - self.diverged_names
+        is_confirmed = is_unanimous or has_independent_majority(origins.values(), len(names))
+        return value if is_confirmed else None
 
     def _record_dispute(self) -> None:
         """Run when a round ends, so that the order of its digests suspends nobody."""
@@ -205,11 +236,8 @@ class Comparison:
             return
         if not self.was_disputed:
             logger.error("replicas differ at index %d, and no majority agrees", request.index)
-        self.was_disputed = True
-        if request.key_range is None:
-            self.dispute = self.dispute._replace(covers_state=True)
-        elif self.dispute.first_key is None:
-            self.dispute = self.dispute._replace(first_key=request.key_range[0])
+        key_range = request.key_range
+        self.add_dispute(Dispute(key_range is None, key_range[0] if key_range else None))
 
     def _compare_answers(self) -> None:
         raft, request, answers = self._raft, self._request, self._get_answers()
@@ -217,6 +245,9 @@ class Comparison:
             return
         self.differing_names |= {name for name in answers if answers[name] != answers[raft.name]}
         if common_value := self._find_majority_value(answers):
+            is_current = self._digest_restore_count == self._provenance.restore_count
+            if is_current and answers[raft.name] == common_value:
+                self._provenance.record_confirmation(request.key_range)
             if request.key_range is None:
                 self.dispute = self.dispute._replace(covers_state=False)
             elif request.key_range[0] == self.dispute.first_key:
@@ -229,7 +260,8 @@ class Comparison:
             if not all(self._digests[name].is_diverged for name in differing):
                 return  # Repeat this comparison, since such a replica may have missed a digest.
         if request.key_range is None:
-            if common_value and len(answers) > len(raft.peer_names):
+            has_copy = any(len(self._digests[name].origin_names) > 1 for name in answers)
+            if common_value and len(answers) > len(raft.peer_names) and not has_copy:
                 self._compared_index = request.index
         elif self._is_round_complete():
             first_key, end_key = request.key_range

@@ -180,7 +180,7 @@ class Leader:
         is_responsive = not progress.is_probing and progress.round_number >= self._round_number - 1
         return is_responsive and missing_bytes < self._raft.settings.max_append_bytes
 
-    def choose_successor(self, required_name: str | None = None) -> None:
+    def choose_successor(self, eligible_names: set[str]) -> None:
         raft = self._raft
         candidates = [
             (
@@ -192,7 +192,7 @@ class Leader:
             )
             for name, progress in self.progress.items()
             if progress.is_trusted and name not in raft.disconnected_names
-            if required_name in (None, name)
+            if name in eligible_names
         ]
         if candidates and self.successor is None:
             self.successor = max(candidates)[-1]

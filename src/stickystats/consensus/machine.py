@@ -30,13 +30,14 @@ class Machine:
         else:
             self.nonces[entry.payload.replica] = entry.payload.nonce
 
-    def create_checkpoint(self) -> Checkpoint:
+    def create_checkpoint(self, origin_names: frozenset[str]) -> Checkpoint:
         return Checkpoint(
             self.applied_index,
             self.applied_term,
             self._application.serialize(),
             dict(self.nonces),
             list(self._term_starts),
+            origin_names,
         )
 
     def restore_checkpoint(self, checkpoint: Checkpoint) -> None:

@@ -1,5 +1,7 @@
 """Log entries and the messages that the replicas of one group exchange."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from stickystats.consensus.errors import check_format_version
@@ -41,6 +43,8 @@ class Checkpoint(Compact):
     state: bytes
     nonces: dict[str, bytes]
     term_starts: list[tuple[int, int]]  # (index of the term's first entry, term), oldest first
+    # Not replicated: see `provenance`. Versions up to 0.6.0 recorded none, so any peer may be one.
+    origin_names: frozenset[str] = frozenset()
 
 
 class BaseMessage(Compact):
@@ -115,12 +119,21 @@ class TimeoutNow(BaseMessage, tag=11):
 class ChunkRequest(BaseMessage, tag=12):
     request_id: bytes
     first_revision: int
+    has_state: bool = True  # the transfer would overwrite entries that the sender has applied
+
+
+class Dispute(NamedTuple):
+    """The comparisons in which replicas have differed, and that still await a majority."""
+
+    covers_state: bool = False
+    first_key: bytes | None = None  # Of a range of records.
 
 
 class Chunk(BaseMessage, tag=13):
     request_id: bytes
     rows: list[Row]
     checkpoint: Checkpoint | None  # set in the last chunk
+    dispute: Dispute  # the sender's
 
 
 class ApplicationMessage(Compact, tag=14):
@@ -158,9 +171,12 @@ class Keepalive(Compact, tag=16):
     pass
 
 
+KeyRange = tuple[bytes, bytes | None]  # without its end; an end of `None` follows every key
+
+
 class DigestRequest(BaseMessage, tag=17):
     index: int  # of an entry of `term`
-    key_range: tuple[bytes, bytes | None] | None  # without its end; `None` selects the state
+    key_range: KeyRange | None  # `None` selects the state
     round_number: int  # tells the next round of an idle group from a duplicate
 
 
@@ -170,6 +186,8 @@ class Digest(Compact, tag=18):
     nonce: bytes
     is_diverged: bool  # the sender knows that from an earlier round
     disputed_key: bytes | None  # the start of a range on which the sender awaits a majority
+    origin_names: frozenset[str]  # this and the next field are the sender's `Provenance`
+    unconfirmed_key: bytes | None
 
 
 Message = (

@@ -29,12 +29,14 @@ from stickystats.consensus.messages import (
     Keepalive,
     Probe,
     ReadReply,
+    TimeoutNow,
     decode_message,
     encode_message,
 )
 from stickystats.consensus.overlay import Overlay
 from stickystats.consensus.paths import PATH_PREFIX
 from stickystats.consensus.probes import Readings
+from stickystats.consensus.provenance import Provenance
 from stickystats.consensus.raft import Raft
 from stickystats.consensus.reads import Reads
 from stickystats.consensus.recovery import Recovery
@@ -93,12 +95,17 @@ class Replica(Generic[A]):
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
         self.machine = Machine(self.application, self._overlay)
+        self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
             self.application.restore(None)
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
-        self.checkpoints = Checkpoints(self.raft, self.machine, self._overlay, disk)
-        self.comparison = Comparison(self.raft, self.machine, self._overlay)
+            self.provenance.restore_checkpoint(recovery.checkpoint)
+        self.checkpoints = Checkpoints(
+            self.raft, self.machine, self._overlay, disk, self.provenance
+        )
+        self.comparison = Comparison(self.raft, self.machine, self._overlay, self.provenance)
+        self.checkpoints.get_dispute = lambda: self.comparison.dispute
         self._compacted_index = 0
 
     @property
@@ -143,7 +150,8 @@ class Replica(Generic[A]):
 
     def transfer_leadership(self, successor: str | None = None) -> None:
         if self.raft.leader:
-            self.raft.leader.choose_successor(successor)
+            names = {successor} if successor else set(self.raft.peer_names)
+            self.raft.leader.choose_successor(names - self.comparison.diverged_names)
 
     def get_state(self) -> State:
         if not self.raft.is_trusted or self.comparison.is_suspended:
@@ -201,12 +209,16 @@ class Replica(Generic[A]):
             self._reads.receive_reply(message)
         elif isinstance(message, (DigestRequest, Digest)):
             self.comparison.receive(sender, message)
-        elif isinstance(message, ChunkRequest) and not self.comparison.allows_state_transfer:
+        elif isinstance(message, ChunkRequest) and not self.comparison.allows_transfer(message):
             pass
+        elif isinstance(message, TimeoutNow) and self.comparison.is_diverged:
+            pass  # Two diverged replicas would otherwise pass the leadership back and forth.
         elif isinstance(message, ApplicationMessage):
             if not self.comparison.is_suspended:
                 self.application.receive_from_replica(sender, message.payload)
         elif isinstance(message, (ChunkRequest, Chunk)):
+            if isinstance(message, Chunk):
+                self.comparison.add_dispute(message.dispute)  # A copy is as doubtful as its source.
             self.checkpoints.receive(sender, message)
         elif not isinstance(message, Keepalive):
             self.raft.receive(sender, message)

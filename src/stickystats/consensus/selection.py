@@ -187,7 +187,7 @@ class Selection:
         assert self._raft.leader
         logger.info("transferring leadership to %s", successor, extra=self._describe_scores(reason))
         self._evidence_ms = self._preferred_healthy_ms = 0
-        self._raft.leader.choose_successor(successor)
+        self._raft.leader.choose_successor({successor})
 
     def _update_suspicion(self, repeats_challenge: bool) -> None:
         raft, election = self._raft, self._raft.election

@@ -14,7 +14,6 @@ from stickystats.runtime.net.transport import Transport
 
 LIST_METHOD = "list_commitments"
 CHECK_METHOD = "find_missing_commitments"
-ALLOW_TRANSFER_METHOD = "allow_state_transfer"
 DISCARD_METHOD = "discard_state"
 PAGE_RECORD_COUNT = 256
 
@@ -29,7 +28,6 @@ class CommitmentServer:
         self._host = host
         transport.register_method(LIST_METHOD, self._list_commitments)
         transport.register_method(CHECK_METHOD, self._find_missing_commitments)
-        transport.register_method(ALLOW_TRANSFER_METHOD, self._allow_state_transfer)
         transport.register_method(DISCARD_METHOD, self._discard_state)
 
     def _get_view(self) -> LogicalView:
@@ -52,10 +50,6 @@ class CommitmentServer:
         keys = [key.removeprefix(view.commitment_prefix) for key, _ in commitments if key]
         held = {*view.list_state_commitments(), *map(view.get_record_commitment, keys)}
         return msgspec.msgpack.encode([item for _, item in commitments if item not in held])
-
-    async def _allow_state_transfer(self, _: bytes) -> bytes:
-        self._host.comparison.is_resync_source = self._host.comparison.is_disputed
-        return msgspec.msgpack.encode(None)
 
     async def _discard_state(self, _: bytes) -> bytes:
         self._host.discard_state()

@@ -4,8 +4,9 @@ from pathlib import Path
 
 import msgspec
 
-from stickystats.consensus.comparison import Comparison, Dispute
+from stickystats.consensus.comparison import Comparison
 from stickystats.consensus.errors import RestartRequired
+from stickystats.consensus.messages import Dispute
 from stickystats.runtime.files import read_with_retry, write_private_file
 
 DISPUTE_MARKER_NAME = "disputed"

@@ -190,11 +190,13 @@ class Host(Generic[A]):
             "checkpoint_index": replica.checkpoints.index,
             "election_count": raft.election.campaign_count,
             "state_transfer_count": replica.checkpoints.install_count,
+            "needs_state_transfer": bool(raft.follower and raft.follower.needs_state_transfer),
             "scores_ms": replica.selection.scores_ms,
             "pid": os.getpid(),
             "is_diverged": self.comparison.is_diverged,
             "is_disputed": self.comparison.is_disputed,
             "differing_replicas": sorted(self.comparison.differing_names),
+            "copied_from": sorted(replica.provenance.origin_names - {raft.name}),
         }
 
     def list_problems(self) -> Iterator[str]:
@@ -207,8 +209,7 @@ class Host(Generic[A]):
         elif comparison.is_disputed:
             yield (
                 "its group's states differ and no majority agrees, so it neither answers nor "
-                "leads; start every replica, or see `cluster resync`, which copies the state of "
-                f"{self._replica.leader_name or 'the next leader'}"
+                "leads; start every replica, or see `cluster resync`"
             )
         if self._replica.is_disk_stalled():
             yield "a write to its data directory does not finish; check that disk"
@@ -359,12 +360,12 @@ class Host(Generic[A]):
         if self._replica.peer_names and is_present(self._data_directory / DAMAGED_DIRECTORY_NAME):
             await asyncio.to_thread(delete_old_copies, self._data_directory)
 
-    async def _hand_over_leadership(self) -> bool:
+    async def _hand_over_leadership(self, successor: str | None = None) -> bool:
         """Return whether another replica leads, or this one did not, within the timeout."""
         raft = self._replica.raft
         if raft.leader is None:
             return True
-        self.deliver_input(self._replica.transfer_leadership)
+        self.deliver_input(self._replica.transfer_leadership, successor)
         if raft.leader.successor is None:
             return False
         deadline_s = self._loop.time() + HANDOVER_TIMEOUT_S
@@ -383,9 +384,10 @@ class Host(Generic[A]):
         return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_transfer_leadership(self, payload: bytes) -> bytes:
+        """`payload` is the successor's name, or empty for any."""
         is_disputed_leader = self.comparison.is_disputed and self._replica.raft.leader is not None
         if self.get_state() != "leader" and not is_disputed_leader:
             raise NotLeader(f"state is {self.get_state()}")
-        if not await self._hand_over_leadership():
+        if not await self._hand_over_leadership(payload.decode() or None):
             raise RpcError(f"no trusted follower took over within {HANDOVER_TIMEOUT_S} s")
         return await self._handle_status(payload)
