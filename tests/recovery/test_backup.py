@@ -5,6 +5,9 @@ import json
 import os
 import resource
 import shutil
+import signal
+import subprocess
+import sys
 from base64 import b64encode
 from contextlib import ExitStack
 
@@ -142,6 +145,34 @@ def test_comparison_extracts_no_key_of_the_replaced_backup(network, tmp_path, mo
     monkeypatch.setattr(backup, "describe_lost_state", record_file_names)
     backup.create_backup(directory, path, PASSPHRASE)
     assert file_names and all(name.startswith("records.sqlite") for name in file_names)
+
+
+KILLED_BACKUP_SCRIPT = """
+import os, pathlib, signal, sys
+from stickystats.cluster import backup
+backup._verify_ledger = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+backup.create_backup(pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3])
+"""
+
+
+def test_backup_writes_no_key_to_its_work_directory(network, tmp_path, monkeypatch):
+    directory, file_names, delete_tree = network.directory / "site-01", [], shutil.rmtree
+
+    def record_file_names(path, **options):
+        file_names.extend(item.name for item in path.rglob("*") if item.is_file())
+        delete_tree(path, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "rmtree", record_file_names)
+        backup.create_backup(directory, tmp_path / "backup", PASSPHRASE)
+    assert file_names == ["records.sqlite"]
+
+
+def test_replica_deletes_the_ledger_copy_of_a_killed_backup(network, tmp_path):
+    directory = network.directory / "site-01"
+    arguments = (KILLED_BACKUP_SCRIPT, directory, tmp_path / "backup", PASSPHRASE)
+    assert subprocess.run([sys.executable, "-c", *arguments]).returncode == -signal.SIGKILL
+    wait_until(lambda: not list(directory.glob("*/.backup")))
 
 
 def test_restore_replaces_and_revokes_the_certificates_of_the_backup(network, tmp_path):

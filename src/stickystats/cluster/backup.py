@@ -9,11 +9,11 @@ import shutil
 import sqlite3
 import tarfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import msgspec
 import uvloop
@@ -24,7 +24,11 @@ from stickystats.cluster.backup_comparison import (
     describe_lost_state,
     may_have_lost_entries,
 )
-from stickystats.cluster.credentials import SUPERSEDED_NAME, replace_restored_certificates
+from stickystats.cluster.credentials import (
+    SUPERSEDED_NAME,
+    read_superseded,
+    replace_restored_certificates,
+)
 from stickystats.cluster.encryption import MAGIC_PREFIX, DecryptingReader, EncryptingWriter
 from stickystats.cluster.groups import (
     AUTHORITY_KEY_NAME,
@@ -50,7 +54,9 @@ from stickystats.consensus.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
+from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.state_format import decode_state
+from stickystats.runtime.backup_directory import lock_backup_directory
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
@@ -60,7 +66,6 @@ from stickystats.runtime.config import (
 )
 from stickystats.runtime.files import (
     copy_private_file,
-    lock_directory,
     open_private_file,
     write_private_file,
 )
@@ -98,7 +103,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     config, nodes = load_group_config(group_directory), list_nodes(group_directory)
     members = list_members(group_directory)
     description = Description(config.group, config.role, datetime.now(UTC).replace(microsecond=0))
-    files = _list_files(group_directory, nodes)
+    paths = _list_files(group_directory, nodes)
     source, required_index = uvloop.run(_write_checkpoint(members))
     if config.role == "coordinator":
         addresses = get_running_addresses(group_directory)
@@ -109,27 +114,22 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     database_path = source.config.data_directory / DATABASE_NAME
     with open_private_file(path) as output, _create_work_directory(source) as work_directory:
         writer = EncryptingWriter(output, passphrase)
-        (work_directory / DESCRIPTION_NAME).write_bytes(msgspec.json.encode(description))
         try:
             _copy_database(database_path, work_directory / DATABASE_NAME)
-            with tarfile.open(fileobj=writer, mode="w|", dereference=True) as archive:
-                for file_name in (DESCRIPTION_NAME, DATABASE_NAME):
-                    archive.add(work_directory / file_name, file_name)
-                    (work_directory / file_name).unlink()
-                for file in files:
-                    archive.add(file, file.relative_to(group_directory))
-            writer.finish()
+            # Keys stay in memory: a killed process leaves its files in `work_directory`.
+            contents = {str(file.relative_to(group_directory)): file.read_bytes() for file in paths}
+            contents[DESCRIPTION_NAME] = msgspec.json.encode(description)
+            site_keys = _check_group_files(group_directory, paths, contents)
+            _write_archive(writer, work_directory / DATABASE_NAME, contents)
             output.flush()
-            written_path, restored = (
-                Path(f"/proc/self/fd/{output.fileno()}"),
-                work_directory / "group",
-            )
+            written_path = Path(f"/proc/self/fd/{output.fileno()}")
             evict_cached_pages(written_path, syncs_first=True)
-            _extract_files(written_path, passphrase, restored)
-            _verify_files(restored, required_index, is_present(path))
+            restored = work_directory / "group"
+            if _extract_database(written_path, passphrase, restored) != contents:
+                raise ValueError(f"{path} does not read back as it was written")
+            _verify_ledger(restored, required_index, config.group, site_keys, is_present(path))
             if config.role == "coordinator" and is_present(path):
                 _check_replaced_backup(path, passphrase, restored)
-            _renew_replicas(restored, description)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
             raise ClusterError(
@@ -137,8 +137,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
                 "replica, which then verifies its records and replaces damaged ones from a peer"
             ) from error
         except (ValueError, UnsupportedFormat, NoiseKeyMismatch, OutdatedKeys) as error:
-            reason = str(error).replace(str(work_directory / "group"), str(group_directory))
-            raise ClusterError(f"{reason}. No backup was written") from error
+            raise ClusterError(f"{error}. No backup was written") from error
     return description
 
 
@@ -203,9 +202,7 @@ def _read_authorities(directory: Path) -> dict[str, str]:
     return {group: get_fingerprint(path.read_bytes()) for group, path in paths.items() if path}
 
 
-def _renew_replicas(
-    directory: Path, description: Description, replaces_authority: bool = False
-) -> None:
+def _renew_replicas(directory: Path, description: Description, replaces_authority: bool) -> None:
     """Give every replica of the extracted backup a directory, its addresses and a certificate."""
     if replaces_authority:
         add_authority(directory)
@@ -277,12 +274,9 @@ async def _request_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
 
 @contextmanager
 def _create_work_directory(source: Node) -> Iterator[Path]:
-    """The name is fixed, so that a backup deletes what a killed one has left."""
-    directory = source.config_path.with_name(".backup")
-    with lock_directory(directory.parent):
-        shutil.rmtree(directory, ignore_errors=True)
+    with lock_backup_directory(source.config_path) as directory:
         paths = [source.config.data_directory / name for name in DATABASE_NAMES]
-        size_bytes = sum(it.stat().st_size for it in paths if is_present(it))
+        size_bytes = sum(path.stat().st_size for path in paths if is_present(path))
         _check_free_space(directory.parent, size_bytes)
         directory.mkdir(mode=0o700)
         try:
@@ -309,24 +303,56 @@ def _copy_database(source_path: Path, target_path: Path) -> None:
         source.backup(target)
 
 
-def _verify_files(directory: Path, required_index: int, replaces_backup: bool) -> None:
-    """Raise unless replicas could start from the extracted backup, with entry `required_index`."""
+def _check_group_files(
+    directory: Path, paths: list[Path], contents: dict[str, bytes]
+) -> list[SiteKeys]:
+    """Raise unless a restore could use `contents`, as read from `paths`. Return a site's keys."""
     read_authority(directory)
+    read_superseded(directory)
+    configs = [node.config for node in list_nodes(directory)]
+    for config in configs:
+        check_node_files(config)
+    site_keys = [load_keys(config) for config in configs if config.role == "site"]
+    for path in paths:
+        if path.read_bytes() != contents[str(path.relative_to(directory))]:
+            raise ValueError(f"{path} changed while it was read; repeat the command")
+    return site_keys
+
+
+def _write_archive(
+    writer: EncryptingWriter, database_path: Path, contents: dict[str, bytes]
+) -> None:
+    """Delete `database_path` afterwards, so that the verification needs no further space."""
+    with tarfile.open(fileobj=writer, mode="w|") as archive:
+        archive.add(database_path, DATABASE_NAME)
+        for name, content in contents.items():
+            member = tarfile.TarInfo(name)
+            member.size = len(content)
+            archive.addfile(member, io.BytesIO(content))
+    writer.finish()
+    database_path.unlink()
+
+
+def _verify_ledger(
+    directory: Path,
+    required_index: int,
+    group: str,
+    site_keys: list[SiteKeys],
+    replaces_backup: bool,
+) -> None:
+    """Raise unless replicas could start from the extracted database, with `required_index`."""
     with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
         database.request_verification()
         checkpoint = database.open()
         if checkpoint is None or checkpoint.index < required_index:
             raise DamagedState(f"it lacks the committed entry {required_index}")
-        for _, config in list_nodes(directory):
-            check_node_files(config)
-            if config.role == "site":
-                keys, records = load_keys(config), Overlay(database)
-                machine = SiteMachine(config.group, keys, records, checkpoint.state)
-                if replaces_backup and not machine.is_serving:
-                    raise ValueError(
-                        "the ledger was rolled back, so it may not replace an earlier backup; "
-                        "run `site restore` first, or name a new file"
-                    )
+        for keys in site_keys:
+            machine = SiteMachine(group, keys, Overlay(database), checkpoint.state)
+            if replaces_backup and not machine.is_serving:
+                raise ValueError(
+                    "the ledger was rolled back, so it may not replace an earlier backup; "
+                    "run `site restore` first, or name a new file"
+                )
 
 
 @contextmanager
@@ -348,9 +374,8 @@ def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None
                 return
         _check_free_space(directory.parent, path.stat().st_size)
         try:
-            # A killed process leaves these files, and `path` can have keys that were since deleted.
             earlier_directory = directory.with_name("earlier")
-            _extract_files(path, passphrase, earlier_directory, only_name=DATABASE_NAME)
+            _extract_database(path, passphrase, earlier_directory)
             with _open_coordinator_ledger(earlier_directory) as earlier_ledger:
                 earlier_index, earlier_state, earlier_records = earlier_ledger
                 loss = next(describe_lost_state(earlier_state, state), None)
@@ -368,18 +393,38 @@ def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None
         )
 
 
-def _extract_files(path: Path, passphrase: str, directory: Path, only_name: str = "") -> None:
-    directory.mkdir(mode=0o700, exist_ok=True)
+def _extract_files(path: Path, passphrase: str, directory: Path) -> None:
+    with closing(_read_members(path, passphrase)) as members:
+        for name, content in members:
+            _write_member(directory, name, content)
+
+
+def _extract_database(path: Path, passphrase: str, directory: Path) -> dict[str, bytes]:
+    """Write only the database to `directory`, and return the other files' contents by name."""
+    contents = {}
+    with closing(_read_members(path, passphrase)) as members:
+        for name, content in members:
+            if name == DATABASE_NAME:
+                _write_member(directory, name, content)
+            else:
+                contents[name] = content.read()
+    return contents
+
+
+def _read_members(path: Path, passphrase: str) -> Generator[tuple[str, IO[bytes]], None, None]:
     with open(path, "rb") as source:
         reader = io.BufferedReader(DecryptingReader(source, passphrase))
         with tarfile.open(fileobj=reader, mode="r|") as archive:
             for member in archive:
-                if only_name and member.name != only_name:
-                    continue
-                target, content = (directory / member.name).resolve(), archive.extractfile(member)
-                if content is None or not target.is_relative_to(directory):
+                if (content := archive.extractfile(member)) is None:
                     raise ValueError(f"the backup has the invalid member {member.name!r}")
-                target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                with open_private_file(target) as file:
-                    shutil.copyfileobj(content, file)
+                yield member.name, content
         reader.read()  # The archive ends before its padding; the final chunk must verify too.
+
+
+def _write_member(directory: Path, name: str, content: IO[bytes]) -> None:
+    if not (target := (directory / name).resolve()).is_relative_to(directory):
+        raise ValueError(f"the backup has the invalid member {name!r}")
+    target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with open_private_file(target) as file:
+        shutil.copyfileobj(content, file)

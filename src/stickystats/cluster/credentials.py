@@ -148,7 +148,7 @@ def _issue_certificates(
         # An API certificate from a public authority is the operator's to renew.
         if not leaf.hosts or _is_own_certificate(leaf, group)
     ]
-    superseded = _read_superseded(group_directory)
+    superseded = read_superseded(group_directory)
     for leaf in leaves:
         with suppress(ValueError):  # A damaged certificate is revoked by its time.
             serial = get_serial(leaf.certificate_file.read_bytes())
@@ -187,7 +187,7 @@ def check_running_replicas(group_directory: Path, detail_name: str, remedy: str)
 
 
 def _list_earlier_certificates(group_directory: Path, leaves: list[Leaf]) -> Revocations:
-    serials = _read_superseded(group_directory).serials
+    serials = read_superseded(group_directory).serials
     return Revocations(
         frozenset(int(serial, 16) for leaf in leaves for serial in serials.get(leaf.holder, ())),
         {
@@ -246,7 +246,7 @@ async def _revoke_serials(group_directory: Path, revocations: Revocations) -> di
     return failures
 
 
-def _read_superseded(group_directory: Path) -> _Superseded:
+def read_superseded(group_directory: Path) -> _Superseded:
     path = group_directory / SUPERSEDED_NAME
     if not is_present(path):
         return _Superseded()

@@ -17,6 +17,7 @@ import msgspec
 
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.times import format_date
+from stickystats.runtime.backup_directory import delete_abandoned_backup
 from stickystats.runtime.commitments import CommitmentServer
 from stickystats.runtime.config import NodeConfig, load_node_config, write_config
 from stickystats.runtime.host import Host
@@ -113,6 +114,7 @@ class OperationsServer:
             for problem in previous - problems:
                 logger.info("problem ended", extra={"problem": problem})
             previous = problems
+            await delete_abandoned_backup(self._lifecycle.config_path)
 
     def _list_problems(self) -> list[str]:
         problems = [*self._host.list_problems(), *self._health.list_problems()]
