@@ -102,12 +102,7 @@ def test_replacement_fills_an_empty_directory(tmp_path, existing_name):
     assert (tmp_path / MOVED).stat().st_mode & 0o777 == 0o700
 
 
-UNKNOWN_URL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only client.toml has the failed command's URL"
-)
-
-
-@pytest.mark.parametrize("has_other_address", [False, pytest.param(True, marks=UNKNOWN_URL)])
+@pytest.mark.parametrize("has_other_address", [False, True])
 def test_repeated_replacement_updates_the_client_config(tmp_path, has_other_address):
     init_network(tmp_path, 1)
     for call_index in itertools.count():

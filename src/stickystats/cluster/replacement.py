@@ -187,6 +187,9 @@ def _update_client_config(directory: Path, old: NodeConfig, new: NodeConfig) -> 
         return []
     fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     scheme = "https" if old.api_certificate_file else "http"
-    old_url, new_url = f"{scheme}://{old.api_address}", f"{scheme}://{new.api_address}"
-    fields["urls"] = [new_url if url == old_url else url for url in fields["urls"]]
+    # After a failed replacement, only this table has the URL that it gave the replica.
+    replaced_urls = fields.setdefault("replaced_urls", {})
+    old_urls = (f"{scheme}://{old.api_address}", replaced_urls.get(new.name))
+    new_url = replaced_urls[new.name] = f"{scheme}://{new.api_address}"
+    fields["urls"] = [new_url if url in old_urls else url for url in fields["urls"]]
     return [write_private_file(path, tomli_w.dumps(fields).encode())]
