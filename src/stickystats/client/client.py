@@ -31,6 +31,7 @@ from stickystats.client.errors import (
     InvalidRequest,
     RateLimited,
     ReleasePending,
+    RolledBack,
     Unavailable,
     UnsupportedFormat,
 )
@@ -362,6 +363,7 @@ class Client:
         wait_s = FIRST_WAIT_S
         pending: Pending | None = None
         reported: Pending | None = None
+        first_request = (method, path, body, headers)
         while True:
             now_s = time.monotonic()
             wait_s = max(0.0, min(wait_s, deadline_s - now_s))
@@ -376,6 +378,12 @@ class Client:
                     deadline_s=min(deadline_s, retry_deadline_s),
                     is_hedged=True,
                 )
+            except RolledBack:
+                method, path, body, headers = first_request
+                if method == "GET":
+                    raise
+                pending = None
+                continue
             except (Unavailable, RateLimited) as error:
                 if pending is None:
                     raise

@@ -114,6 +114,12 @@ class RosterChanged(Refused):
     code = "roster_changed"
 
 
+class RolledBack(Refused):
+    """The coordinator lost its latest log entries, and aborted the release. Request it again."""
+
+    code = "rolled_back"
+
+
 class IdempotencyConflict(Refused):
     code = "idempotency_conflict"
 
