@@ -208,6 +208,10 @@ def test_token_does_not_erase_a_computed_value(tmp_path, token):
     assert load_query(tmp_path, sql, files, null_tokens=(token,)) == [99]
 
 
+def test_token_can_name_a_column_that_only_the_result_has(tmp_path):
+    assert evaluate_expression(tmp_path, "v", INTEGER, ["99"], null_tokens=("x=99",)) == [None]
+
+
 @pytest.mark.parametrize("declaration", [INTEGER, TEXT])
 def test_declared_token_applies_only_to_its_table(tmp_path, declaration):
     files = {"a.csv": "id,v\n1,99\n", "b.csv": "id,v\n1,99\n"}

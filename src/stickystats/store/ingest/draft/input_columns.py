@@ -32,7 +32,8 @@ from stickystats.store.ingest.summary_labels import find_summary_problems
 from stickystats.store.ingest.toml_text import quote_string
 from stickystats.store.options import DecimalSeparator, LoadOptions
 
-MAX_DISTINCT_VALUES = 20_000
+MAX_DISTINCT_VALUES = 2_000
+MAX_FORMATS = 10_000
 FLOAT_SCALE = 6  # More decimal places are kept only for small numbers.
 
 _UNKNOWN_VALUE = re.compile(r"(?i)unk(nown)?|missing|[-+]?inf(inity)?|0+[-/.]00[-/.]0+( [0:]+)?")
@@ -43,14 +44,14 @@ _TIME_OF_DAY = r"[ T:]+\d\d?[:.]\d\d([:.]\d\d\b.*| ?[AaPp][Mm]|)$"
 
 @dataclass
 class ColumnProfile:
-    """A column's distinct values. Past MAX_DISTINCT_VALUES, one represents each date or format."""
+    """A column's distinct values. Past MAX_DISTINCT_VALUES, two represent each format."""
 
     counts: Counter[str] = field(default_factory=Counter)
     row_count: int = 0
     is_list: bool = False
     is_typed: bool = False  # Whether Arrow, and not the exporter, wrote the values as text.
     is_supported: bool = True
-    _formats: set[str] = field(default_factory=set)
+    _formats: set[str | int] = field(default_factory=set)
 
     def add_array(self, array: pa.Array) -> None:
         self.row_count += len(array)
@@ -70,18 +71,29 @@ class ColumnProfile:
         self._add_representatives(table["text"][free_count:])
 
     def _add_representatives(self, texts: pa.ChunkedArray) -> None:
+        is_integer = pc.ascii_is_decimal(texts)
+        integers, texts = texts.filter(is_integer), texts.filter(pc.invert(is_integer))
+        self._add_extremes(integers, pc.binary_length(integers))
         is_token = pc.is_in(pc.utf8_lower(texts), pa.array(["", *COMMON_NULL_TOKENS]))
         self.counts.update(texts.filter(is_token).to_pylist())
-        if len(self._formats) > 4 * MAX_DISTINCT_VALUES:
+        if len(self._formats) >= MAX_FORMATS:
             return  # Free text or random identifiers.
         dates = pc.replace_substring_regex(texts, _TIME_OF_DAY, "")
         is_date = pc.match_substring_regex(dates, r"^\w{1,9}[-/. ]\w{1,9}[-/., ]+\d{2,4}$")
-        formats = pc.if_else(is_date, dates, pc.replace_substring_regex(texts, r"\B\d", "0"))
-        table = pa.table({"format": formats, "text": texts}).group_by("format")
-        for row in table.aggregate([("text", "max")]).to_pylist():
-            if row["format"] not in self._formats:
-                self._formats.add(row["format"])
-                self.counts[row["text_max"]] += 1
+        # A date's format keeps its year, and a number's keeps its sign and its magnitude.
+        years = pc.replace_substring_regex(dates.filter(is_date), r"\b\d\d?\b", "")
+        self._add_extremes(texts.filter(is_date), years)
+        formats = texts = texts.filter(pc.invert(is_date))
+        for digit in "123456789":
+            formats = pc.replace_substring(formats, digit, "0")
+        self._add_extremes(texts, formats)
+
+    def _add_extremes(self, texts: pa.ChunkedArray, formats: pa.ChunkedArray) -> None:
+        groups = pa.table({"format": formats, "text": texts}).group_by("format", use_threads=False)
+        for row in groups.aggregate([("text", "min_max")])[:MAX_FORMATS].to_pylist():
+            self._formats.add(row["format"])
+            for text in row["text_min_max"].values():
+                self.counts.setdefault(text, 1)
 
 
 @dataclass
@@ -225,7 +237,7 @@ def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> Co
     numbers = declarations.read_numbers(texts, separator)
     markers = _find_markers(set(numbers.values()))
     values = set(numbers.values()) - markers
-    # A represented value can be up to twice as large.
+    # The margin is for later exports.
     minimum, maximum = -_round_up(-2 * min(values)), _round_up(max(Decimal(1), 2 * max(values)))
     place_count = max(-int(value.normalize().as_tuple().exponent) for value in values)
     small_scale = 2 - min(value.adjusted() if value else 0 for value in values)

@@ -30,6 +30,7 @@ from stickystats.store.ingest.sql.source import SqlSource
 from stickystats.store.ingest.sql.tokens import load_query
 from stickystats.store.ingest.toml_text import format_key, quote_string
 from stickystats.store.options import LoadError, LoadOptions
+from stickystats.store.parallel import map_in_order
 
 _HEADER = """\
 # A draft of a query's inputs: review every line, then pass it as `--sql QUERY --inputs FILE`.
@@ -125,8 +126,11 @@ def _draft_table(sources: list[Source], options: LoadOptions) -> _TableDraft:
         repeated_names |= {name for name, headers in matches.items() if len(headers) > 1}
         headers = {name: found[0] for name, found in matches.items() if len(found) == 1}
         for batch in source.read_batches(list(dict.fromkeys(headers.values()))):
-            for name, header in headers.items():
-                profiles[name].add_array(batch.table[header].combine_chunks())
+            tasks = [
+                (profiles[name], batch.table[header].combine_chunks())
+                for name, header in headers.items()
+            ]
+            list(map_in_order(lambda task: task[0].add_array(task[1]), tasks, options.threads))
     columns = {}
     for name, profile in profiles.items():
         if name in repeated_names:

@@ -17,9 +17,10 @@ import pyarrow as pa
 from stickystats.query.schema import Column, Schema
 from stickystats.store.disk_space import get_usable_bytes
 from stickystats.store.ingest.arrays import is_text_type
-from stickystats.store.ingest.nulls import check_null_columns
+from stickystats.store.ingest.nulls import NullTokens, check_null_columns, get_null_tokens
 from stickystats.store.ingest.problems import InvalidSource
 from stickystats.store.ingest.source import Source, SourceBatch, get_batch_limits, group_batches
+from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.ingest.sql import identifiers, views
 from stickystats.store.ingest.sql.constants import find_constant_errors
 from stickystats.store.ingest.sql.declarations import load_inputs
@@ -95,17 +96,13 @@ class SqlSource(Source):
         with self._translate_errors():
             self._create_views()
             self._call_interruptibly(self._execute_statements)
+        key = self._schema.key if self._schema and self._tables is None else None
+        check_null_columns(self._options, [*self._list_input_headers(), *self.column_names], key)
 
     def read_inputs(self) -> None:
         """Raises InvalidSource for values outside their declarations, or another LoadError."""
         connection, options = self._connection, self._options
         self._inputs = list(self._open_inputs())
-        sources = [source for item in self._inputs for source in item.sources]
-        check_null_columns(
-            options,
-            (name for source in sources for name in source.column_names),
-            self._schema.key if self._schema and self._tables is None else None,
-        )
         self._check_files()
         constants = {constant.text for constant in self._query.constants}
         self._staged_inputs = stage_inputs(self._inputs, constants, options, self._input_directory)
@@ -123,6 +120,10 @@ class SqlSource(Source):
                 yield open_declared_input(view, files, self._tables, self._options)
             elif self._schema is not None:
                 yield open_schema_input(view, files, self._schema, self._options)
+
+    def _list_input_headers(self) -> set[str]:
+        sources = (source for item in self._inputs for source in item.sources)
+        return {header for source in sources for header in source.column_names}
 
     def _list_absent_tables(self) -> list[str]:
         present = {item.table.name.lower() for item in self._inputs}
@@ -184,20 +185,20 @@ class SqlSource(Source):
         return self._reader.schema.field(column_name).type
 
     def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions]:
-        """The `--null` tokens describe the inputs, so a computed 99 is never one of them."""
+        """A `--null` token applies to the result only if it names a column that no input has."""
+        options, input_names = self._options, set(map(fold_name, self._list_input_headers()))
         # Text can come from a file or from DuckDB, which writes a point. So 1.500 has one reading
         # only if the files have a point too.
-        separator = self._options.decimal_separator
-        conventions = Conventions(
-            decimal_separator=separator if separator == "." else None,
-            date_order=self._options.date_order,
-        )
-        return {
-            column: conventions
-            if is_text_type(self.get_column_type(header))
-            else conventions.convert_to_typed()
-            for column, header in headers.items()
-        }
+        separator = options.decimal_separator if options.decimal_separator == "." else None
+        conventions = {}
+        for column, header in headers.items():
+            tokens = NullTokens(get_null_tokens(options, column.name, None).qualified)
+            conventions[column] = Conventions(
+                NullTokens() if fold_name(column.name) in input_names else tokens,
+                separator if is_text_type(self.get_column_type(header)) else ".",
+                options.date_order,
+            )
+        return conventions
 
     def get_invalid_counts(self) -> dict[str, int]:
         return self._sum_counts(lambda staged: staged.invalid_counts)
