@@ -2,12 +2,15 @@
 
 import random
 from decimal import Decimal
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pytest
 
+from stickystats.store.ingest import codes
+from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError
-from tests.support.loading import load_column
+from tests.support.loading import create_schema, load_column, write_parquet
 
 PLAIN = 'type = "codes"'
 NORMALIZED = 'type = "codes", ignore_characters = ".", ignore_case = true'
@@ -120,3 +123,12 @@ def test_float_that_may_have_lost_digits_is_no_code(tmp_path, code, float_type):
     for values in (array, pa.ListArray.from_arrays([0, 2], array)):
         with pytest.raises(LoadError, match="may have lost digits"):
             load_column(tmp_path, PLAIN, values)
+
+
+def test_wrong_separator_is_refused_after_a_bounded_number_of_checks(tmp_path, monkeypatch):
+    monkeypatch.setattr(codes, "find_code_error", Mock(wraps=codes.find_code_error))
+    fields = [f"I10;E11.{index}" for index in range(10_000)]
+    path = write_parquet(tmp_path, {"id": range(len(fields)), "x": fields})
+    with pytest.raises(LoadError, match=r"(?s)several codes.*the rest were not checked"):
+        validate_sources(create_schema(ICD_10), [path])
+    assert codes.find_code_error.call_count < 5000

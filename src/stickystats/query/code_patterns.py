@@ -14,11 +14,11 @@ from stickystats.query.codes import (
     find_code_error,
     find_notation_error,
     find_official_spelling,
-    get_plain_code_matcher,
     is_null_token,
     is_pattern_prefix,
     list_systems,
     normalize_code,
+    normalize_plain_code,
 )
 from stickystats.query.errors import InvalidRequest, UnmatchableCode, check_limit, quote_input
 from stickystats.query.limits import MAX_CODE_LENGTH
@@ -39,10 +39,10 @@ def parse_code_patterns(
     """
     codes: list[str] = []
     prefixes: list[str] = []
-    match_plain_code = get_plain_code_matcher(column)
     for pattern in patterns:
-        if match_plain_code(pattern):
-            codes.append(pattern)
+        is_prefix = pattern.endswith("*")
+        if code := normalize_plain_code(column, pattern.removesuffix("*"), is_prefix):
+            (prefixes if is_prefix else codes).append(code)
             continue
         text = apply_ignore_options(column, pattern)
         check_limit("a code pattern's length", len(text), MAX_CODE_LENGTH)

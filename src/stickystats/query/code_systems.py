@@ -53,18 +53,20 @@ class CodeSystem:
         return code if match_text(code) else None
 
 
+# The lookahead excludes ATC's A10BA and A10BA02, but not M45.AB or O35.AXX0.
+_ICD_10_CODE = (
+    r"(?![A-DGHJLMNPRSV][01]\d\.[A-Z]{2}|...\.[A-Z]{2}\d\d)"
+    r"(?:[A-Z]\d[\dAB]|QA\d)(?:\.[\dA-Z]{1,4})?"
+)
 _CPT_CODE, _CPT_LABELS = r"\d{4}[\dAFMTU]", "CPT CPT4"
 
 CODE_SYSTEMS = {
-    # Two letters follow the point only in chapters S to Y, so ATC's A10BA02 is not A10.BA02.
-    # X is a placeholder before a later character, and never ends a code.
     "icd10": CodeSystem(
         "an ICD-10 code",
         "E11.9",
         "ICD10 ICD10CM ICD10GM ICD10AM ICD10CA",
-        code=r"[A-Z]\d[\dAB](?:\.(?:\d[\dA-Z]{0,3}|[A-Z](?:\d[\dA-Z]{0,2})?)(?<!X))?"
-        r"|[S-Y]\d\d\.[A-Z]X(?:\d|[\dX][A-W])",
-        prefix=r"[A-Z]\d?|[A-Z]\d[\dAB]\.(?:\d[\dA-Z]?|[A-Z]\d)?X|[S-Y]\d\d\.[A-Z]XX?",
+        code=f"{_ICD_10_CODE}(?<!X)",  # X is a placeholder before a later character.
+        prefix=rf"[A-Z]\d?|QA|{_ICD_10_CODE}",
         stem="...",
     ),
     "icd9": CodeSystem(
@@ -83,12 +85,13 @@ CODE_SYSTEMS = {
         prefix=r"\d\d?",
         stem="..",
     ),
+    # The lookaheads exclude words such as BENZENE.
     "icd10_pcs": CodeSystem(
         "an ICD-10-PCS code",
         "0DTJ4ZZ",
         "ICD10 ICD10PCS",
-        code=r"(?=.*[\dZ])[\dB-DF-HX][\dA-HJ-NP-Z]{6}",
-        prefix=r"[\dB-DF-HX][\dA-HJ-NP-Z]{0,5}",
+        code=r"(?=.*(?:\d|ZZ))[\dB-DF-HX][\dA-HJ-NP-Z]{6}",
+        prefix=r"(?![A-Y]{6})[\dB-DF-HX][\dA-HJ-NP-Z]{0,5}",
     ),
     "cpt": CodeSystem(
         "a CPT code", "99213", f"{_CPT_LABELS} HCPCS", code=_CPT_CODE, prefix=r"\d{1,4}"

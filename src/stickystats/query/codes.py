@@ -1,7 +1,6 @@
 """Which texts are one code of a column, and in what spelling. Loads and queries share this."""
 
 import re
-from collections.abc import Callable
 from functools import lru_cache
 from string import ascii_lowercase
 from typing import NamedTuple
@@ -45,8 +44,7 @@ PLACEHOLDER_CODE = re.compile(
     r"\.?(?:x+|(?<=\.)X+|[-+\u2010-\u2014\u2026]+)"
 )
 
-# In this order, the spelling that is suggested for n02a is N02A, and not N02.A.
-DEFAULT_SYSTEMS = (CODE_SYSTEMS["atc"], CODE_SYSTEMS["icd10"])
+DEFAULT_SYSTEMS = (CODE_SYSTEMS["icd10"], CODE_SYSTEMS["atc"])  # With no system and no pattern.
 _WORD = re.compile(r"[A-Za-z0-9]+(?:\.[A-Za-z0-9]+|-[0-9]\b)?")
 _MAX_EXAMINED_LENGTH = 64  # Of a text that is not a code.
 # The tokens of an RE2 expression. Group 1 has those that consume no character.
@@ -91,19 +89,20 @@ def list_systems(column: Column) -> tuple[CodeSystem, ...]:
 
 
 def find_official_spelling(column: Column, text: str, is_prefix: bool = False) -> str | None:
-    """Return the spelling of `text` in the first of the column's systems that accepts it."""
-    for system in list_systems(column):
+    """Return the spelling of `text` in one of the column's systems."""
+    for system in reversed(list_systems(column)):  # n02a is likelier ATC's N02A than N02.A.
         if spelling := _find_system_spelling(system, column, text, is_prefix):
             return spelling
     return None
 
 
-@lru_cache(maxsize=256)
-def get_plain_code_matcher(column: Column) -> Callable[[str], object]:
-    """Return a fast test that passes only valid codes which normalization does not change."""
-    is_plain = column.pattern is None and not column.ignore_characters
-    expressions = [system.code_expression for system in list_systems(column) if is_plain]
-    return re.compile("|".join(expressions) or "(?!)", re.ASCII).fullmatch
+def normalize_plain_code(column: Column, text: str, is_prefix: bool = False) -> str | None:
+    """A fast path for `find_code_error` and `normalize_code`. None means that they must decide."""
+    for system in list_systems(column) if column.pattern is None else ():
+        spelling = system.normalize(text, is_prefix)
+        if spelling and (spelling == text or (column.is_normalized_by_system and text[-1] != "x")):
+            return apply_ignore_options(column, spelling) if column.ignore_characters else spelling
+    return None
 
 
 def find_code_error(column: Column, text: str, is_prefix: bool = False) -> CodeError | None:

@@ -10,9 +10,9 @@ import pyarrow.compute as pc
 
 from stickystats.query.codes import (
     find_code_error,
-    get_plain_code_matcher,
     is_pattern_prefix,
     normalize_code,
+    normalize_plain_code,
 )
 from stickystats.query.limits import MAX_CODE_LENGTH
 from stickystats.query.schema import MAX_ROW_CODES, Column
@@ -36,7 +36,7 @@ from stickystats.store.ingest.columns import (
     ParseCache,
     collect_problems,
 )
-from stickystats.store.ingest.problems import Problem
+from stickystats.store.ingest.problems import MAX_COUNTED_VALUES, Problem
 from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue
 from stickystats.store.ingest.values import Conventions
 from stickystats.store.options import LoadOptions
@@ -62,7 +62,6 @@ class CodeParser:
         # The version that bound a snapshot id may have accepted more. Its fingerprint decides.
         self._is_rebinding = options is not None and options.is_rebinding
         self._removes_invalid = options is not None and options.invalid == "null"
-        self._match_plain_code = get_plain_code_matcher(column)
 
     def is_null(self, text: str) -> bool:
         return self._null_tokens.is_null(
@@ -74,8 +73,8 @@ class CodeParser:
         text = text.strip()
         if self.is_null(text):
             return None
-        if self._match_plain_code(text):
-            return text
+        if code := normalize_plain_code(self._column, text):
+            return code
         if not (code := normalize_code(self._column, text)):
             return None
         if error := find_code_error(self._column, text):
@@ -98,8 +97,18 @@ class CodesNormalizer:
         self._parser = CodeParser(column, conventions, options)
         self._lowest_result = INVALID if options.invalid == "null" else ABSENT
         self._cache = ParseCache(self._parser.parse_code, cache_size)
+        self._rejected_texts: set[str] = set()
         self._reads_array_literals = not any(is_pattern_prefix(column, mark) for mark in "{[")
         self._null_tokens = conventions.null_tokens.qualified | conventions.null_tokens.unqualified
+
+    def _parse_text(self, text: str) -> str | int:
+        """With a wrong separator, nearly every row is a distinct error, and the load has failed."""
+        if len(self._rejected_texts) > MAX_COUNTED_VALUES:
+            return ABSENT
+        result = self._cache[text]
+        if isinstance(result, int) and result < self._lowest_result:
+            self._rejected_texts.add(text)
+        return result
 
     def _split_fields(self, array: pa.Array) -> pa.Array:
         """Return one list of texts per row."""
@@ -117,7 +126,7 @@ class CodesNormalizer:
         is_used = np.zeros(len(texts), np.bool_)
         is_used[indexes] = True
         codes = [
-            self._cache[text] if occurs else ABSENT
+            self._parse_text(text) if occurs else ABSENT
             for text, occurs in zip(texts, is_used.tolist(), strict=True)
         ]
         vocabulary = sorted({code for code in codes if isinstance(code, str)})
@@ -139,6 +148,12 @@ class CodesNormalizer:
             )
             is_code = ids >= 0
             ids, row_indexes = ids[is_code], row_indexes[is_code]
+        if len(self._rejected_texts) > MAX_COUNTED_VALUES:
+            description = (
+                f"over {MAX_COUNTED_VALUES:,} distinct values are not codes, so the rest were not "
+                "checked or counted"
+            )
+            problems.append(Problem(self._column.name, "is not a plain code", description))
         lists = _build_sorted_lists(row_indexes, ids, len(array), len(vocabulary))
         empty_count = int(np.count_nonzero(pc.list_value_length(lists).to_numpy() == 0))
         return NormalizedColumn(lists, empty_count, invalid_count, vocabulary, problems)
