@@ -158,3 +158,9 @@ def test_pattern_matches_whole_keys_and_only_its_named_group_extracts(tmp_path):
 def test_unusable_pattern_or_key_is_refused(tmp_path, key, pattern, message):
     with pytest.raises(LoadError, match=message):
         load_keys(tmp_path, [key], key_pattern=pattern)
+
+
+def test_bound_snapshot_is_checked_only_by_its_fingerprint(tmp_path):
+    keys = ["7", "007", "Total"]
+    expected = load_keys(tmp_path, keys, key_pattern=".+", exact_spelling_columns=("id",))
+    assert load_keys(tmp_path, keys, is_rebinding=True).fingerprint == expected.fingerprint

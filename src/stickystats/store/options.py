@@ -32,7 +32,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     threads: int = min(4, os.cpu_count() or 1)  # --threads
     memory_limit_bytes: int = 2 << 30  # --memory-limit
     limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
-    # For a snapshot id that is already bound, whose fingerprint replaces the validation of codes.
+    # For a snapshot id that is bound: its fingerprint replaces the checks of keys and codes.
     is_rebinding: bool = False
 
     def __post_init__(self) -> None:

@@ -30,7 +30,12 @@ from stickystats.store.ingest.problems import (
     quote_token,
     quote_value,
 )
-from stickystats.store.ingest.spelling import AmbiguousValue, InvalidValue, ParseError
+from stickystats.store.ingest.spelling import (
+    DECIMAL_SEPARATORS,
+    AmbiguousValue,
+    InvalidValue,
+    ParseError,
+)
 from stickystats.store.ingest.times import format_dates, split_times
 from stickystats.store.ingest.values import UNDECLARED_VALUE, Conventions, ValueParser
 
@@ -135,7 +140,8 @@ class ScalarNormalizer:
     ) -> None:
         self._column = column
         self._parser = ValueParser(column, conventions)
-        self._null_numbers = conventions.null_tokens.get_numbers()
+        self._separators = conventions.possible_separators
+        self._null_numbers = conventions.null_tokens.get_numbers(DECIMAL_SEPARATORS)
         self._null_texts = conventions.null_tokens.get_texts()
         self._lowest_result = (INVALID if remove_invalid else ABSENT) if column.nullable else 0
         self._cache = ParseCache(self._parse_ordinal, cache_size)
@@ -151,7 +157,7 @@ class ScalarNormalizer:
             return format_dates(array.cast(pa.date32())), times.fill_null(0).to_numpy()
         if not is_text_type(array.type):
             return format_dates(array), np.zeros(len(array), np.int64)
-        encoded = pc.dictionary_encode(convert_to_text(array), null_encoding="encode")
+        encoded = _encode_texts(array)
         dates, times_us = split_times(encoded.dictionary, self._null_texts)
         return pc.dictionary_encode(dates).take(encoded.indices), times_us.take(encoded.indices)
 
@@ -160,7 +166,11 @@ class ScalarNormalizer:
         if column.type == "boolean":
             array = format_decimals(array)
         if column.type in ("integer", "decimal") and is_numeric_type(array.type):
-            ordinals = self._convert_numbers(array)
+            ordinals = self._convert_numbers(array, array.cast(pa.float64(), safe=False))
+        elif column.type in ("integer", "decimal") and is_text_type(array.type):
+            encoded = _encode_texts(array)
+            numbers = self._cast_plain_numbers(encoded.dictionary)
+            ordinals = self._convert_numbers(encoded.dictionary, numbers).take(encoded.indices)
         else:
             ordinals = self._parse_distinct_values(array)
         problems = []
@@ -178,10 +188,19 @@ class ScalarNormalizer:
         result = pa.array(clipped.astype(get_ordinal_dtype(column)))
         return NormalizedColumn(result, null_count, invalid_count, [], problems)
 
-    def _convert_numbers(self, array: pa.Array) -> Int64Array:
-        """Round in floating point where the result is certain, and parse the rest as text."""
+    def _cast_plain_numbers(self, texts: pa.Array) -> pa.Array:
+        """Return `texts` as floats, or null unless they have only digits and a known separator."""
+        texts, pattern = pc.utf8_trim_whitespace(texts), r"^-?\d{1,15}"
+        if len(self._separators) == 1:
+            digit = "0" if self._column.type == "integer" else r"\d"
+            pattern += f"([{self._separators[0]}]{digit}{{1,30}})?"
+        plain_texts = pc.if_else(pc.match_substring_regex(texts, pattern + "$"), texts, None)
+        return pc.replace_substring(plain_texts, ",", ".").cast(pa.float64())
+
+    def _convert_numbers(self, array: pa.Array, floats: pa.Array) -> Int64Array:
+        """Round `floats` where the result is certain, and parse the rest of `array` as text."""
         column = self._column
-        values = array.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+        values = floats.to_numpy(zero_copy_only=False)
         relative_error = {pa.float16(): 2.0**-9, pa.float32(): 2.0**-22}.get(array.type, 2.0**-48)
         with np.errstate(invalid="ignore", over="ignore"):
             scaled = values * 10.0**column.scale if column.scale else values
@@ -198,7 +217,8 @@ class ScalarNormalizer:
             ordinals: Int64Array = np.where(is_certain, rounded - column.minimum, ABSENT).astype(
                 np.int64
             )
-        uncertain = np.flatnonzero(~(is_certain | np.isnan(values)))
+        is_null = array.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
+        uncertain = np.flatnonzero(~(is_certain | is_null))
         if len(uncertain):
             ordinals[uncertain] = self._parse_distinct_values(array.take(uncertain))
         return ordinals
@@ -210,3 +230,8 @@ class ScalarNormalizer:
     def _parse_ordinal(self, text: str) -> int | None:
         units = self._parser.parse_units(text)
         return None if units is None else units - self._column.minimum
+
+
+def _encode_texts(array: pa.Array) -> pa.Array:
+    """Return a dictionary array of strings whose indices have no null."""
+    return pc.dictionary_encode(convert_to_text(array), null_encoding="encode")

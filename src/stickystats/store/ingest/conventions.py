@@ -12,7 +12,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from stickystats.query.schema import Column, Schema
-from stickystats.query.units import ColumnType
 from stickystats.store.ingest import spelling
 from stickystats.store.ingest.arrays import ColumnTypeError, convert_to_text, is_text_type
 from stickystats.store.ingest.nulls import get_null_tokens
@@ -25,15 +24,16 @@ INFERRED_TYPES = ("integer", "decimal", "date")
 # Three decimal places without trailing zeros prove the separator in a tenth of the rows.
 MIN_PROOF_SHARE = 0.05
 MAX_PARSED_PROOFS = 1000  # Further numbers with a proven separator are counted without parsing.
+# For RE2. Only such a date can be ambiguous or prove an order.
+_NUMERIC_DAY_OR_MONTH_FIRST = r"^\D*\d\d?[a-z]*[-/., ]+\d"
 
 
 class Evidence:
     """What the values of one column of one file prove."""
 
-    def __init__(self, column: Column, conventions: Conventions, options: LoadOptions) -> None:
+    def __init__(self, column: Column, conventions: Conventions) -> None:
         self.separators: Counter[DecimalSeparator] = Counter()  # Of the rows that require each.
         self._ambiguous_count = 0
-        self.has_ambiguous_value = False
         self._column = column
         self._parser = ValueParser(column, conventions)
         self._null_texts = conventions.null_tokens.get_texts()
@@ -44,18 +44,14 @@ class Evidence:
     def add_texts(self, array: pa.Array, counts: pa.Array) -> None:
         """`counts` has the number of rows with each text."""
         texts = pc.utf8_trim_whitespace(convert_to_text(array))
-        mask = pc.match_substring_regex(texts, get_evidence_pattern(self._column))
-        if self._column.type == "date":
-            dates, _ = split_times(texts.filter(mask), self._null_texts)
-            for text in pc.unique(dates).to_pylist():
-                with contextlib.suppress(spelling.ParseError):
-                    self._add_date(text)
+        if self._column.type != "date":
+            self._add_numbers(pa.table({"text": texts, "count": counts}))
             return
-        for text, count in zip(
-            *(it.filter(mask).to_pylist() for it in (texts, counts)), strict=True
-        ):
+        mask = pc.match_substring_regex(texts, _NUMERIC_DAY_OR_MONTH_FIRST)
+        dates, _ = split_times(texts.filter(mask), self._null_texts)
+        for text in pc.unique(dates).to_pylist():
             with contextlib.suppress(spelling.ParseError):
-                self._add_number(text, count)
+                self._add_date(text)
 
     def get_separator(
         self, file_evidence: Iterable["Evidence"], is_comma_separated: bool
@@ -76,19 +72,29 @@ class Evidence:
     def get_date_order(self) -> DateOrder | None:
         return spelling.select_date_order(self._orders_by_date.values())
 
-    def _add_number(self, text: str, count: int) -> None:
-        self._has_comma |= "," in text
-        rest = text.strip("-0123456789")
-        if spelling.is_ambiguous_number(text):
-            self.has_ambiguous_value = True
-            self._ambiguous_count += count
-        elif self._proof_count >= MAX_PARSED_PROOFS and rest in self.separators:
-            self.separators["," if rest == "," else "."] += count
-        else:
+    def _add_numbers(self, table: pa.Table) -> None:
+        """`table` has the columns `text` and `count`."""
+        table = table.filter(pc.match_substring_regex(table["text"], "[.,]"))
+        self._has_comma |= bool(pc.any(pc.match_substring(table["text"], ",")).as_py())
+        is_ambiguous = pc.match_substring_regex(table["text"], spelling.AMBIGUOUS_NUMBER_PATTERN)
+        table, count = _remove_texts(table, is_ambiguous)
+        self._ambiguous_count += count
+        while table.num_rows and self._proof_count < MAX_PARSED_PROOFS:
+            self._parse_proofs(table[:MAX_PARSED_PROOFS])
+            table = table[MAX_PARSED_PROOFS:]
+        for separator in self.separators:
+            is_proof = pc.equal(pc.ascii_trim(table["text"], "-0123456789"), separator)
+            table, count = _remove_texts(table, is_proof)
+            self.separators[separator] += count
+        self._parse_proofs(table)
+
+    def _parse_proofs(self, table: pa.Table) -> None:
+        for text, count in zip(*table.to_pydict().values(), strict=True):
             readings = spelling.parse_number(text)
-            if len(readings) == 1 and self._parser.parse_units(text) is not None:
-                self.separators.update(dict.fromkeys(readings, count))
-                self._proof_count += 1
+            with contextlib.suppress(spelling.ParseError):
+                if len(readings) == 1 and self._parser.parse_units(text) is not None:
+                    self.separators.update(dict.fromkeys(readings, count))
+                    self._proof_count += 1
 
     def _add_date(self, text: str) -> None:
         date_text = spelling.remove_time(text)
@@ -96,21 +102,14 @@ class Evidence:
             return
         self._orders_by_date[date_text] = set()
         readings = spelling.parse_date(text)
-        self.has_ambiguous_value |= len(set(map(frozenset, readings.values()))) > 1
-        self.has_ambiguous_value |= "ymd" in readings
         dates = [date for candidates in readings.values() for date in candidates]
         if any(map(self._parser.is_date_in_range, dates)) and not self._parser.is_null(text):
             self._orders_by_date[date_text] = set(filter(None, readings))
 
 
-def get_evidence_pattern(column: Column) -> str:
-    """Return an RE2 expression that finds every value that is ambiguous or proves a convention."""
-    return r"^\D*\d\d?[a-z]*[-/., ]+\d" if column.type == "date" else "[.,]"
-
-
-def get_unbounded_column(name: str, column_type: ColumnType) -> Column:
-    """Return the domain of a query's input that the schema does not declare."""
-    return Column(name, column_type, True, -(2**63), 2**63)
+def _remove_texts(table: pa.Table, mask: pa.ChunkedArray) -> tuple[pa.Table, int]:
+    """Return `table` without the texts that `mask` selects, and the sum of their counts."""
+    return table.filter(pc.invert(mask)), pc.sum(table["count"].filter(mask), min_count=0).as_py()
 
 
 def get_declared_conventions(name: str, schema: Schema | None, options: LoadOptions) -> Conventions:
@@ -131,7 +130,7 @@ def infer_conventions(
         if not is_text_type(source.get_column_type(header)):
             conventions[column] = conventions[column].convert_to_typed()
         elif needs_inference(column, options):
-            evidence[column] = Evidence(column, conventions[column], options)
+            evidence[column] = Evidence(column, conventions[column])
     names = list({headers[column] for column in evidence})
     with contextlib.suppress(LoadError, ColumnTypeError):  # The pass that loads reports these.
         for batch in source.read_batches(names) if names else ():

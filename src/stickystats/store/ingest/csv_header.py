@@ -32,7 +32,6 @@ class HeaderHints:
 
     names: Collection[str] = ()
     is_match_required: bool = False
-    key_name: str = ""  # Counts twice, because a title or a value is unlikely to equal it.
     schema: Schema | None = None
 
     def find_key_index(self, header: Sequence[str]) -> int | None:
@@ -113,20 +112,7 @@ def _score_records(
     # The right delimiter gives most lines one width, and a title fills few of its fields.
     width_counts = Counter(len(fields) for _, fields in records if len(fields) > 1)
     for index, (_, fields) in enumerate(records):
-        matches = expected.intersection(map(fold_name, fields)) - {""}
-        match_count = len(matches) + (fold_name(hints.key_name) in matches)
-        if matches and not hints.is_match_required and fold_name(hints.key_name) not in matches:
-            # A query's words can also be a title, or the values of a row.
-            others = [it for _, it in records if len(it) == len(fields) and it != fields]
-            is_title = (
-                not _is_filled(fields) or 2 * width_counts[len(fields)] < width_counts.total()
-            )
-            is_row = any(_compare_with_rows(fields, others)) or (
-                any(map(is_number_or_date, fields))
-                and any(len(it) == len(fields) and _is_filled(it) for _, it in records[:index])
-            )
-            if (is_title and match_count == 1) or is_row:
-                match_count = 0
+        match_count = len(expected.intersection(map(fold_name, fields)) - {""})
         if any(map(str.strip, fields)):
             yield index, (match_count, width_counts[len(fields)] * _is_filled(fields), len(fields))
 

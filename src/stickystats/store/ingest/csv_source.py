@@ -55,27 +55,11 @@ class CsvSource(Source):
         self.column_names = [name.strip() for name in header]
         self._key_index = hints.find_key_index(header)
 
-    @cached_property
-    def numbered_names(self) -> list[str]:
-        """`column_names`, with a number after each repeated one: `Complete? 1`, `Complete? 2`."""
-        names = self.column_names
-        return [
-            f"{name} {names[: index + 1].count(name)}"
-            if fold_name(name) and names.count(name) > 1
-            else name
-            for index, name in enumerate(names)
-        ]
-
-    def get_column_index(self, name: str) -> int:
-        """`name` is one of `column_names` or of `numbered_names`."""
-        return (self.column_names if name in self.column_names else self.numbered_names).index(name)
-
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
-        """A name may also be one of `numbered_names`."""
-        indexes = list(map(self.get_column_index, column_names))
+        indexes = list(map(self.column_names.index, column_names))
         record_count = row_count = 0
         footer_counts: list[int] = []
         needs_check = self._may_be_truncated
@@ -120,11 +104,6 @@ class CsvSource(Source):
                 f"{self.name} has {row_count:,} rows, but its footer states "
                 f"{footer_counts[-1]:,}; export it again, or remove the footer"
             )
-
-    def has_fields(self, first_index: int) -> bool:
-        """Return whether a row has text in the column at `first_index` or in a later one."""
-        records = self._iterate_records(strict=False)
-        return any("".join(fields[first_index:]).strip(" \t-") for _, fields in records)
 
     def locate_records(self, record_indexes: Collection[int]) -> dict[int, str]:
         locations = super().locate_records(record_indexes)

@@ -22,8 +22,10 @@ class NullTokens:
     def get_texts(self) -> frozenset[str]:
         return self.qualified | self.unqualified
 
-    def get_numbers(self) -> set[Decimal]:
-        return _parse_token_numbers(self.get_texts(), ".")
+    def get_numbers(self, separators: Iterable[DecimalSeparator] = (".",)) -> set[Decimal]:
+        """Return the values that the tokens have with any of the decimal `separators`."""
+        texts = self.get_texts()
+        return set().union(*(_parse_token_numbers(texts, separator) for separator in separators))
 
     def is_null(
         self,

@@ -27,7 +27,7 @@ _NUMBER_PATTERNS: dict[DecimalSeparator, re.Pattern[str]] = {
     )
     for separator, other in zip(DECIMAL_SEPARATORS, reversed(DECIMAL_SEPARATORS), strict=True)
 }
-_AMBIGUOUS_NUMBER = re.compile(r"[-+\u2212]?[1-9]\d{0,2}[.,]\d{3}", re.ASCII)
+AMBIGUOUS_NUMBER_PATTERN = "^[-+\u2212]?[1-9][0-9]{0,2}[.,][0-9]{3}$"  # For RE2: 1,500 or 1.500.
 _MONTH_NAMES = (
     "january february march april may june july august september october november december"
 )
@@ -126,11 +126,6 @@ def parse_number(text: str) -> dict[DecimalSeparator, Decimal]:
                 f"{match[1]}{whole or 0}.{match['fraction'] or ''}{match['exponent'] or ''}"
             )
     return readings
-
-
-def is_ambiguous_number(text: str) -> bool:
-    """Return whether the value of `text` depends on the decimal separator, as for 1,500."""
-    return bool(_AMBIGUOUS_NUMBER.fullmatch(text))
 
 
 def find_decimal_separators(texts: Iterable[str]) -> set[DecimalSeparator]:

@@ -21,6 +21,8 @@ _LABEL_PATTERN = r"(?i)^\s*(grand |sub-?)?totals?:?\s*$"
 
 def list_label_columns(source: Source, options: LoadOptions) -> list[str]:
     """Return the text columns of `source` whose labels `options` do not declare to be values."""
+    if options.is_rebinding:
+        return []
     skipped_names = set(map(fold_name, options.exact_spelling_columns))
     if isinstance(source, ParquetSource):  # It cannot select one of two columns with one name.
         counts = Counter(source.column_names)

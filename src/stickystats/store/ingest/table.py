@@ -113,7 +113,8 @@ def build_table(
     on_progress: ProgressCallback,
 ) -> NormalizedTable:
     """Validate and normalise every row. Key uniqueness is checked with the fingerprint."""
-    key = keys.KeyDeclaration(schema.key, options.key_pattern)
+    default_pattern = "(?s).+" if options.is_rebinding else None
+    key = keys.KeyDeclaration(schema.key, options.key_pattern or default_pattern)
     row_counts = [source.row_count for source in sources]
     total = None if None in row_counts else sum(filter(None, row_counts))
     null_counts = Counter({column.name: 0 for column in schema.columns})

@@ -193,7 +193,8 @@ def select_century(days: list[int], minimum: float, maximum: float) -> int:
     if len(candidates) > 1:
         dates = " or ".join(str(EPOCH + datetime.timedelta(day)) for day in candidates)
         raise AmbiguousValue(
-            "has an ambiguous century", f": it could be {dates}; write the year with four digits"
+            "has an ambiguous century",
+            f": it could be {dates}; write four-digit years, or narrow the bounds",
         )
     return candidates[0]
 
