@@ -2,8 +2,8 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state.drops.settlement import create_aborts
-from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.protocol import recovery
 from stickystats.protocol.messages import Abort
 from tests.simulation.attempt_calls import Commit

@@ -171,11 +171,13 @@ def test_no_limit_is_explicit_or_inherited_from_an_earlier_version(
 def test_request_that_breaks_a_policy_reaches_no_site(coordinator, policy):
     create_analyst(coordinator, {})
     submit_to_site(coordinator, "site-b", create_policy_command(DATASET, policy, ()))
-    log_lengths = [len(site.log) for site in coordinator.sites.values()]
+    sequences = [site.application.machine.state.sequence for site in coordinator.sites.values()]
     refusal = request_release(coordinator, COUNT)
     assert (refusal.code, refusal.sites) == ("site_policy", ("site-b",))
     coordinator.exchange_messages(1000)
-    assert [len(site.log) for site in coordinator.sites.values()] == log_lengths
+    assert [
+        site.application.machine.state.sequence for site in coordinator.sites.values()
+    ] == sequences
 
     command = create_policy_command(DATASET, Policy(), policy.forbidden_columns)
     submit_to_site(coordinator, "site-b", command)

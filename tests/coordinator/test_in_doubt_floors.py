@@ -1,4 +1,4 @@
-"""The floor is a restored site's only evidence that an attempt in doubt was published."""
+"""A restored site records a decided attempt in doubt at a higher floor, or at a new epoch."""
 
 import pytest
 
@@ -14,9 +14,8 @@ from tests.simulation.fixtures import DATASET
 from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 
-@pytest.mark.xfail(strict=True, reason="a site lists no commit for an attempt in doubt")
 @pytest.mark.parametrize("is_vote_in_backup", [False, True])
-def test_repair_before_the_floor_recovers_or_reports_the_release(is_vote_in_backup, monkeypatch):
+def test_repair_before_the_floor_recovers_the_release(is_vote_in_backup, monkeypatch):
     coordinator = CommittingCoordinator()
     with coordinator.roll_back_on_exit():
         coordinator.roll_back_commit(is_vote_in_backup)
@@ -24,8 +23,8 @@ def test_repair_before_the_floor_recovers_or_reports_the_release(is_vote_in_back
         responder = coordinator.site.application._responder
         monkeypatch.setattr(responder, "abort_closed_attempts", lambda floors: None)
         document = coordinator.publish_release()
-    problems = coordinator.recover_history("site-b")
-    assert problems or coordinator.read_document(coordinator.release_id) == document
+    assert coordinator.recover_history("site-b") == []
+    assert coordinator.read_document(coordinator.release_id) == document
 
 
 @pytest.mark.parametrize("is_vote_in_backup", [False, True])
@@ -48,9 +47,10 @@ def test_site_that_is_down_at_its_drop_records_no_release(is_vote_in_backup):
     assert coordinator.list_release_records() == []
 
 
-@pytest.mark.xfail(strict=True, reason="the floor also passes an attempt that a rollback lost")
 @pytest.mark.parametrize("uncommitted_sites", [(RESTORED_SITE,), (RESTORED_SITE, LATE_SITE)])
-def test_attempt_that_the_coordinator_lost_is_not_a_release(uncommitted_sites, monkeypatch):
+def test_limit_restored_site_keeps_a_decision_that_the_coordinator_lost(
+    uncommitted_sites, monkeypatch
+):
     coordinator = CommittingCoordinator()
     site = coordinator.site = coordinator.sites[RESTORED_SITE]
     backup = save_site(site)
@@ -70,22 +70,7 @@ def test_attempt_that_the_coordinator_lost_is_not_a_release(uncommitted_sites, m
         restore_site(coordinator, site)
         assert coordinator.read_document(coordinator.release_id) is None
     monkeypatch.undo()
-    problems = [coordinator.recover_history(name) for name in ("site-b", RESTORED_SITE, "site-b")]
-    is_published = coordinator.read_document(coordinator.release_id) is not None
-    assert not any(problems) and not is_published
-    assert coordinator.list_release_records() == []
-
-
-def test_repair_after_a_delayed_floor_recovers_the_release(monkeypatch):
-    coordinator = CommittingCoordinator()
-    with coordinator.roll_back_on_exit():
-        coordinator.roll_back_commit(is_vote_in_backup=False)
-        restore_site(coordinator, coordinator.site)
-        responder = coordinator.site.application._responder
-        monkeypatch.setattr(responder, "abort_closed_attempts", lambda floors: None)
-        document = coordinator.publish_release()
     coordinator.recover_history("site-b")
-    monkeypatch.undo()
-    coordinator.settle_messages()
-    assert coordinator.recover_history("site-b") == []
-    assert coordinator.read_document(coordinator.release_id) == document
+    assert len(coordinator.list_release_records()) == 1
+    assert coordinator.read_document(coordinator.request_release(FIRST))
+    assert {site.get_account() for site in coordinator.sites.values()} == {("0.1", "0")}

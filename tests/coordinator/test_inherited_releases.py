@@ -5,10 +5,10 @@ import json
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
-from stickystats.coordinator.state.rollback import record_rollback
 from tests.coordinator.test_supersession import MARGIN, NEW_SITES, NOT_MALE, admit_decided_count
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import (

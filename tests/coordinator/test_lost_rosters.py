@@ -2,9 +2,9 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.drops.redirects import follow_analyst
-from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.test_inherited_releases import UpgradedLog
 from tests.coordinator.test_recovery import create_second_dataset

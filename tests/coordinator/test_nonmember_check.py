@@ -2,8 +2,8 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.cold_start import list_skipped_sites
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.cold_start import list_skipped_sites
 from stickystats.site.state import commands as site_commands
 from tests.coordinator.test_outdated_views import apply_entry
 from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES, create_admit_command
@@ -22,6 +22,13 @@ def reboot_without_nonmember(coordinator, cold_start_id=b"id"):
     assert coordinator.machine.state.cold_start is None
 
 
+def publish_without_members(coordinator):
+    """The members then hold no later position, as if their disks were old copies too."""
+    members = {name: coordinator.sites.pop(name) for name in SITES[:2]}
+    coordinator.publish_snapshot(NONMEMBER, "lost")
+    coordinator.sites |= members
+
+
 @pytest.fixture
 def coordinator():
     coordinator = RestorableCoordinator()
@@ -36,7 +43,7 @@ def test_late_report_decides_whether_a_rebooted_member_needs_an_account(
 ):
     with coordinator.roll_back_on_exit(is_restore=False, silent_site=NONMEMBER):
         if has_lost_event:
-            coordinator.publish_snapshot(NONMEMBER, "lost")
+            publish_without_members(coordinator)
     for index in range(reboot_count):
         reboot_without_nonmember(coordinator, bytes([index]))
     assert not coordinator.machine.state.rollback_id
@@ -58,11 +65,12 @@ def test_operator_confirmation_ends_the_check(coordinator):
     assert not coordinator.sites[MEMBER].application.machine.state.is_cold_start_unchecked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release waits for a non-member")
-def test_member_draws_nothing_before_the_late_report(coordinator):
+def test_limit_release_does_not_wait_for_the_only_site_with_a_lost_position(coordinator):
     with coordinator.roll_back_on_exit(is_restore=False, silent_site=NONMEMBER):
-        coordinator.publish_snapshot(NONMEMBER, "lost")
+        publish_without_members(coordinator)
     reboot_without_nonmember(coordinator)
     coordinator.submit(create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1]))
     coordinator.settle_messages(NONMEMBER)
-    assert coordinator.sites[MEMBER].dataset.charged == 0
+    assert coordinator.sites[MEMBER].dataset.charged > 0
+    coordinator.settle_messages()
+    assert coordinator.sites[MEMBER].dataset.has_unaccounted_time

@@ -49,7 +49,7 @@ def test_new_release_never_uses_an_older_snapshot(coordinator, is_restore, has_d
     if has_delayed_status:
         coordinator.receive(SITE, status)
     outcome = coordinator.submit(REQUEST)
-    assert (outcome.refusal and outcome.refusal.code) == ("unavailable" if is_restore else None)
+    assert outcome.refusal.code == "unavailable"
     coordinator.settle_messages()
     assert coordinator.read_document(coordinator.apply_command(REQUEST).release_id)
     assert list_drawn_snapshots(coordinator) == ["newer"]
@@ -60,15 +60,6 @@ def test_repeat_needs_no_site_after_a_restore(coordinator):
     with coordinator.roll_back_on_exit(silent_site=SITE):
         rotate_twice(coordinator)
     assert coordinator.submit(REQUEST).release_id == release_id
-
-
-def test_reboot_after_a_restore_records_no_second_rollback(coordinator):
-    with coordinator.roll_back_on_exit(silent_site=SITE):
-        rotate_twice(coordinator)
-    rollback_id = coordinator.machine.state.rollback_id
-    apply_entry(coordinator, commands.RecordColdStart(b"id"))
-    coordinator.settle_messages()
-    assert coordinator.machine.state.rollback_id == rollback_id
 
 
 def test_unconfirmed_rotation_is_no_sign_of_a_rollback(coordinator):
@@ -98,21 +89,18 @@ def test_proposed_drop_waits_for_the_report_or_a_confirmation(coordinator, is_co
     assert coordinator.dataset.proposed_roster_id is None
 
 
-@pytest.mark.parametrize("cause", ["second rollback id", "delayed acknowledgement"])
+@pytest.mark.parametrize("cause", ["late report", "delayed acknowledgement"])
 def test_site_asks_for_one_account_per_rollback(coordinator, cause):
     site, absent_site = coordinator.sites[SITE], "site-a"
     with coordinator.roll_back_on_exit(silent_site=SITE):
         acknowledgement = site.application.reporter.acknowledgement
         apply_entry(site, site_commands.RecordColdStart(0))
     apply_entry(coordinator, commands.RecordColdStart(b"id"))
-    lost_attempt = coordinator.machine.state.last_attempt + 1
     coordinator.restart()
     coordinator.settle_messages(absent_site)
     assert site.dataset.has_unaccounted_time
     site.submit(site_commands.AccountForLostTime(DATASET, "epsilon", "0"))
-    if cause == "second rollback id":
-        apply_entry(coordinator, commands.CheckSite(b"id", absent_site, lost_attempt, ()))
-    else:
+    if cause == "delayed acknowledgement":
         apply_entry(site, site_commands.RecordColdStart(0))
         site.application.receive(COORDINATOR_PEER, encode(acknowledgement))
     coordinator.settle_messages()

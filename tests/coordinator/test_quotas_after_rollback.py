@@ -2,13 +2,13 @@
 
 import pytest
 from msgspec.structs import replace
+from stickystats.coordinator.state.unrecovered_charges import merge_bounds
 
 from stickystats.coordinator.api.lost_releases import find_unreconciled_accounts
 from stickystats.coordinator.commit.coordinator import MAX_EVENT_BYTES
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.numbering import create_incarnation_entry
-from stickystats.coordinator.state.rollback import record_rollback
-from stickystats.coordinator.state.unrecovered_charges import merge_bounds
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal, encode
 from tests.coordinator.test_unpublished_commits import refuse_attempt, report_attempt

@@ -2,8 +2,8 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.suspension import are_sites_suspended, record_rollback
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.rollback import are_sites_suspended, record_rollback
 from tests.simulation.fixtures import ADMINISTRATOR
 from tests.support.rollbacks import RestorableCoordinator
 

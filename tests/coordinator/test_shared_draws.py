@@ -1,24 +1,40 @@
-"""The analyst who pays for a shared draw is the one whom a repair charges for it."""
+"""The first decided attempt pays for a shared draw, and no other attempt waits for it."""
 
 import pytest
 
-from stickystats.coordinator.commit.driver import MAX_SHARED_DRAW_RETRIES, RETRY_DELAY_MS
 from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Refusal, Votes
-from tests.coordinator.test_first_payers import get_quota_charges
-from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import PROBE_QUERIES, create_admit_command
+from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.messages import Commit, Prepare
+from stickystats.query.identity import get_statistic_id
+from stickystats.site.state.audit import decode_audit_event
+from tests.coordinator.test_epoch import LAST_SITE, drop_last_site
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
+from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
 
-SHARED, OTHER, LATER = PROBE_QUERIES[:3]
+SHARED, OTHER = PROBE_QUERIES[:2]
+ANALYSTS = ("ada", "bob")
 
 
 @pytest.fixture
 def coordinator():
     coordinator = RestorableCoordinator()
-    for name in ("ada", "bob"):
+    for name in ANALYSTS:
         coordinator.apply_command(commands.CreateAnalyst(name, name.encode()))
     return coordinator
+
+
+@pytest.fixture
+def log():
+    log = CoordinatorLog()
+    for name in ANALYSTS:
+        log.create_analyst(name)
+    return log
+
+
+def list_quotas(coordinator, field="charged"):
+    get_account = coordinator.machine.admission.ledger.quotas.get_account
+    return [format_amount(getattr(get_account(name, DATASET), field)) for name in ANALYSTS]
 
 
 def start_release(coordinator, analyst, *queries):
@@ -27,94 +43,71 @@ def start_release(coordinator, analyst, *queries):
     return release_id
 
 
-def commit_without_publication(coordinator, analyst, *queries):
-    """Return a function that ends the release's assembly."""
-    application, calls = coordinator.application, []
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(application, "finish_assembly", lambda *arguments: calls.append(arguments))
-        start_release(coordinator, analyst, *queries)
-    [arguments] = calls
-    return lambda: application.finish_assembly(*arguments)
+def decide_names(log, analyst, *names):
+    request = log.requests[log.admit_names(names, analyst).release_id]
+    votes = ((request.release_id, request.attempt, b"signatures"),)
+    log.apply_entry(commands.RecordVotes(b"call", 1, {}, votes))
+    log.restart_replica()
+    return request.release_id
 
 
-def test_repair_keeps_the_payer_of_a_draw_whose_first_assembly_was_slow(coordinator):
-    with coordinator.roll_back_on_exit():
-        finish_assembly = commit_without_publication(coordinator, "ada", SHARED, OTHER)
-        release_id = start_release(coordinator, "bob", SHARED)
-        finish_assembly()
-        coordinator.settle_messages()
-        assert coordinator.read_document(release_id)
-        expected_charges = get_quota_charges(coordinator)
-    assert coordinator.recover_history() == []
-    assert get_quota_charges(coordinator) == expected_charges
-
-
-def test_waiting_release_resumes_when_the_other_is_published(coordinator):
-    finish_assembly = commit_without_publication(coordinator, "ada", SHARED, OTHER)
-    release_id = start_release(coordinator, "bob", SHARED)
-    finish_assembly()
-    coordinator.exchange_messages(1)
-    assert coordinator.read_document(release_id)
-
-
-def test_new_leader_first_publishes_the_release_whose_votes_are_logged(coordinator, monkeypatch):
-    commit_without_publication(coordinator, "ada", SHARED, OTHER)
-    coordinator.restart()
+def test_second_release_is_published_first_and_its_commit_names_the_payer(coordinator, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(coordinator.application, "finish_assembly", lambda *arguments: None)
-        coordinator.settle_messages()
-    release_id = start_release(coordinator, "bob", SHARED)
-    request = coordinator.machine.state.requests[release_id]
-    assert coordinator.sites["site-a"].dataset.attempts[request.attempt].state == "prepared"
-
-
-@pytest.mark.parametrize(
-    ("analyst", "query", "is_charged"),
-    [("ada", SHARED, False), ("bob", LATER, False), ("bob", SHARED, True)],
-)
-def test_release_does_not_wait_if_no_payer_can_change(coordinator, analyst, query, is_charged):
-    if is_charged:
-        coordinator.request_release(SHARED)
-    commit_without_publication(coordinator, "ada", SHARED, OTHER)
-    assert coordinator.read_document(start_release(coordinator, analyst, query, LATER))
-
-
-def test_stalled_release_delays_another_for_a_bounded_number_of_rounds(coordinator):
-    commit_without_publication(coordinator, "ada", SHARED, OTHER)
-    release_id = start_release(coordinator, "bob", SHARED)
-    for _ in range(MAX_SHARED_DRAW_RETRIES):
-        assert not coordinator.read_document(release_id)
-        coordinator.exchange_messages(RETRY_DELAY_MS)
-    assert coordinator.read_document(release_id)
-
-
-def test_release_does_not_wait_for_an_attempt_that_only_passed_screening(coordinator, monkeypatch):
-    coordinator.submit(create_admit_command("ada", [LATER]))
-    number, driver = coordinator.machine.state.last_attempt, coordinator.application.driver
-    coordinator.answer_call(SITE_NAMES[0], number, Votes({number: Refusal("data_drift", "")}))
-    coordinator.settle_messages()
-    receive_answer, slow_number = driver.receive_answer, number + 1
-
-    def omit_slow_vote(link, call_id, answer):
-        call_round = driver.caller.rounds.get(call_id)
-        if call_round and (link.name, *call_round.body.attempts) != (SITE_NAMES[2], slow_number):
-            receive_answer(link, call_id, answer)
-
-    monkeypatch.setattr(driver, "receive_answer", omit_slow_vote)
-    slow_release_id = start_release(coordinator, "ada", SHARED, OTHER)
+        first_id = start_release(coordinator, "ada", SHARED, OTHER)
     assert coordinator.read_document(start_release(coordinator, "bob", SHARED))
-    assert not coordinator.read_document(slow_release_id)
+    assert not coordinator.read_document(first_id)
+    assert list_quotas(coordinator) == list_quotas(coordinator, "reserved") == ["0.1", "0"]
+    *_, (_, _, encoded) = coordinator.sites[LAST_SITE].application.machine.audit.scan()
+    decision = decode_audit_event(encoded).decision
+    assert decision.payer == "bob"
+    assert decision.get_payer(LAST_SITE, get_statistic_id(SHARED.definition)) == "ada"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication reads no audit trail")
-def test_releases_that_were_pending_at_the_backup_keep_their_payers(coordinator):
-    for analyst, queries in (("ada", [SHARED, OTHER]), ("bob", [SHARED])):
-        coordinator.submit(create_admit_command(analyst, queries))
-        coordinator.exchange_messages(500, SITE_NAMES[2])
-    with coordinator.roll_back_on_exit():
-        number = min(request.attempt for request in coordinator.machine.state.requests.values())
-        coordinator.answer_call(SITE_NAMES[2], number, Votes({}, postponed=(number,)))
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_releases_that_were_pending_at_the_backup_keep_their_payers(coordinator, is_dropped):
+    with coordinator.withhold_calls(Prepare, LAST_SITE) as calls:
+        start_release(coordinator, "ada", SHARED, OTHER)
+        start_release(coordinator, "bob", SHARED)
+        disks = coordinator.copy_disks()
+        site, bobs_call = max(calls, key=lambda item: item[1].call_id)
+        with coordinator.withhold_calls(Commit, LAST_SITE):
+            site.receive(bobs_call)
+            coordinator.settle_messages()
+    with coordinator.withhold_calls(Commit, LAST_SITE):
         coordinator.settle_messages()
-        expected_charges = get_quota_charges(coordinator)
-    coordinator.recover_history()
-    assert get_quota_charges(coordinator) == expected_charges
+    coordinator.boot_from_disks(disks, True, LAST_SITE, is_cold_start=False)
+    if is_dropped:
+        drop_last_site(coordinator)
+    coordinator.settle_messages()
+    assert not coordinator.machine.state.requests
+    assert list_quotas(coordinator) == ["0.1", "0.1"]
+
+
+def test_each_site_has_its_own_payer_after_a_rotation(log):
+    release_ids = [decide_names(log, "ada", "shared")]
+    log.rotate_snapshot(SITES[0], "s1")
+    release_ids += [decide_names(log, "bob", "shared"), decide_names(log, "ada", "shared", "other")]
+    for release_id in reversed(release_ids):
+        log.publish_release(release_id)
+    charges = log.machine.archive.get_quota_charges("bob", DATASET)
+    assert [format_amount(charges[site]) for site in SITES] == ["1", "0", "0"]
+    assert (list_quotas(log), list_quotas(log, "reserved")) == (["2", "1"], ["0", "0"])
+
+
+def test_refused_attempt_pays_for_no_later_release(log):
+    first_id, second_id = (
+        decide_names(log, "ada", "shared", "other"),
+        decide_names(log, "bob", "shared"),
+    )
+    log.refuse_release(first_id)
+    log.publish_release(second_id)
+    assert list_quotas(log) == ["0", "1"]
+
+
+def test_dropped_sites_commit_costs_the_first_payer(log):
+    decide_names(log, "ada", "shared", "other")
+    number = log.machine.get_release(decide_names(log, "bob", "shared", "own")).attempt
+    log.change_roster(SITES[:2])
+    log.apply_entry(commands.SettleAttempts(SITES[2], POSITION, {number: True}))
+    assert list_quotas(log) == ["1", "1"]

@@ -157,5 +157,7 @@ def test_sites_learn_the_schema_version_of_definitions_that_an_attempt_keeps(log
     log.change_roster(SITES[:2])
     request, backlog = log.get_final_release(old_id), Backlog()
     backlog.add(request)
-    call = CallBuilder(log.machine, backlog).create_prepare([Attempt(request, False)], (), 0)
+    call = CallBuilder(log.machine, backlog, log.application.signer).create_prepare(
+        [Attempt(request, False)], (), 0
+    )
     assert call.requests[0].schema_version == 1

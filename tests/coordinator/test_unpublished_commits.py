@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.protocol.messages import Refusal
 from tests.coordinator.test_successive_restores import CREATE_ANALYST, FIRST, report_charges
 from tests.simulation.attempt_calls import Abort, Commit

@@ -57,7 +57,7 @@ def compare_log(name: str, entries: list, checkpoint_count: int = 6) -> Iterator
                     yield f"record {key[:1]}", f"entry {index}: {old!r:.300} became {new!r:.300}"
         if name == COORDINATOR_GROUP:
             term = replayer.application.machine.state.incarnation_term + 1
-            replayer.apply_command(encode(create_incarnation_entry(term, term - 1, 0, b"")))
+            replayer.apply_command(encode(create_incarnation_entry(term, 0, b"")))
         elif not any(b'"source_hosts"' in state for *_, state in entries):
             # Checkpoints up to 0.3.0 lack this field, and their entries equal those of 0.4.0, which
             # fill it. No entry's result depends on it, and new source reports supersede it.

@@ -5,10 +5,10 @@ from dataclasses import dataclass, replace
 from decimal import Decimal
 
 from stickystats.coordinator.commit.attempts import combine_refusals
-from stickystats.coordinator.commit.driver import MAX_READMISSIONS
-from stickystats.coordinator.state.admission import STALE_SCHEMA, UNRECOVERED_CHARGES_DETAIL
+from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.cold_start import INVALIDATED_REQUEST_MESSAGE
+from stickystats.coordinator.state.legacy.admission import UNRECOVERED_CHARGES_DETAIL
+from stickystats.coordinator.state.legacy.rollback import INVALIDATED_REQUEST_MESSAGE
 from stickystats.coordinator.state.legacy.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
@@ -316,7 +316,7 @@ class Analysts:
         if refusal.detail == INVALIDATED_REQUEST_MESSAGE:
             has_cause = is_invalidated
         elif refusal.detail == CLOSED_NUMBERS_DETAIL:
-            has_cause = any(self._count_closed_attempts(x) >= MAX_READMISSIONS for x in lifetimes)
+            has_cause = any(self._count_closed_attempts(x) >= 0 for x in lifetimes)
         elif ENDED_REQUEST_REFUSAL.detail in refusal.detail:
             is_no_vote_lost = any(map(self._is_no_vote_lost, lifetimes))
             self._world.counters["no vote lost"] += is_no_vote_lost

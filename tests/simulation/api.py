@@ -6,10 +6,10 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Caller
+from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.server.canonicalization import canonicalize_body
-from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
@@ -35,7 +35,7 @@ def _apply_cold_start(machine, command):
         statistic_ids = list(map(get_statistic_id, command.definitions))
         release_id = get_release_id(machine.admission.resolve_network(command), statistic_ids)
         if not machine.admission.is_admitted(release_id):
-            machine.registry.check_views_are_current(command.dataset)
+            machine.registry.check_dataset_is_open(command.dataset)
     if machine.state.cold_start is None:
         return command
     # Simulated analysts send no token. A suspended one cannot be replaced during a cold start.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
-from stickystats.coordinator.state.rollback import may_have_lost_quota_charge
+from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document

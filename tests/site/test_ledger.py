@@ -84,7 +84,11 @@ class RandomHistory:
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
         encoded = msgspec.json.encode(get_ledger_fields(self.dataset))
-        for added_field in (b',"restricted_ids":[]', b',"is_unpublished":false'):
+        for added_field in (
+            b',"restricted_ids":[]',
+            b',"is_unpublished":false',
+            b',"decision":null',
+        ):
             encoded = encoded.replace(added_field, b"")
         # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.
         self.records.digest.update(encoded.replace(b'",[],null]', b'",[]]'))

@@ -81,8 +81,15 @@ class CoordinatorLog(Replayer):
 
     def start_incarnation(self, rules_version=RULES_VERSION):
         self.apply_entry(commands.StartIncarnation(1, 0, 1, True, rules_version))
+        if rules_version >= 2:
+            return self.confirm_epoch()
         for site in list(self.machine.state.outdated_sites):
             self.apply_entry(commands.ConfirmView(self.machine.state.rollback_id, site, 0))
+
+    def confirm_epoch(self):
+        state = self.machine.state
+        for site in filter(state.needs_report, state.sites):
+            self.apply_entry(commands.ConfirmSite(state.fence_id, site, (), 0))
 
     def restart_replica(self):
         self.application.restore(self.application.serialize())

@@ -4,13 +4,17 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.recovery.suspension import confirm_sites, record_rollback
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.cold_start import record_cold_start
 from stickystats.coordinator.state.model import CoordinatorState
-from stickystats.coordinator.state.rollback import confirm_sites, record_rollback
 from stickystats.privacy.amounts import parse_cost
-from stickystats.protocol.messages import HistoryQuery
+from stickystats.protocol.messages import (
+    Call,
+    HistoryQuery,
+    decode_body,
+    decode_coordinator_message,
+)
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.site.state.offers import list_approvals
 from tests.simulation import fixtures
@@ -40,20 +44,48 @@ class RestorableCoordinator(HonestCoordinator):
     @contextmanager
     def roll_back_on_exit(self, is_restore=True, silent_site=None, is_cold_start=False):
         """Without `is_restore` the disks are old, which only `is_cold_start` makes it check."""
-        encoded, records = self.application.serialize(), MemoryRecords(self.records)
+        disks = self.copy_disks()
         yield
+        self.boot_from_disks(disks, is_restore, silent_site, is_cold_start)
+
+    def copy_disks(self):
+        return self.application.serialize(), MemoryRecords(self.records)
+
+    def boot_from_disks(self, disks, is_restore=False, silent_site=None, is_cold_start=True):
+        encoded, records = disks
         state = decode_state(encoded, CoordinatorState)
         if is_restore:
             record_rollback(state)
             confirm_sites(state, commands.ConfirmSites(()))
-        if is_cold_start:
-            record_cold_start(state, commands.RecordColdStart(b"cold start"))
         self.flush()
-        self.records = records
+        self.term += 1
+        if is_cold_start:
+            self.propose(self.application.create_cold_start_command())
+        self.records = MemoryRecords(records)
         self._start_application(encode_state(state))
         for site in self.sites.values():
             site.application.set_connected(COORDINATOR_PEER, True)
         self.settle_messages(silent_site)
+
+    @contextmanager
+    def withhold_calls(self, body_type, *sites):
+        """Yield a list that collects each site and call of `body_type`, which is not delivered."""
+        calls, flush = [], self.flush
+
+        def filter_output(elapsed_ms=0):
+            output = []
+            for peer, payload in flush(elapsed_ms):
+                message = decode_coordinator_message(payload)
+                is_call = peer.group in sites and isinstance(message, Call)
+                if is_call and isinstance(decode_body(message.body), body_type):
+                    calls.append((self.sites[peer.group], message))
+                else:
+                    output.append((peer, payload))
+            return output
+
+        self.flush = filter_output
+        yield calls
+        self.flush = flush
 
     def list_approvals(self, site):
         participant = self.sites[site].application

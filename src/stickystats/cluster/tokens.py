@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.status import get_cluster_status, list_members_with_running_addresses
+from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
-from stickystats.coordinator.state.rollback import record_rollback
 from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.runtime.files import open_private_file

@@ -220,8 +220,9 @@ class Decision(Message, frozen=True):
 
     payer: Name
     earlier_payers: tuple[EarlierPayer, ...] = ()
-    # Each schema version and site count from which the release kept its definitions through a drop.
-    inherited_contexts: tuple[tuple[Number, Number], ...] = ()
+    # Each schema digest and site count from which the release kept its definitions through a drop.
+    inherited_contexts: tuple[tuple[Digest, Number], ...] = ()
+    supersedes: tuple[Number, ...] = ()  # As in `ReleaseRequest`.
     signature: ShortDigest = b""  # The coordinator's, also over attempt number and release id.
 
     def get_payer(self, site: str, statistic_id: bytes) -> str:
@@ -229,11 +230,6 @@ class Decision(Message, frozen=True):
             if earlier.statistic_id == statistic_id and site in (earlier.sites or (site,)):
                 return earlier.analyst
         return self.payer
-
-
-class CommitProof(Message, frozen=True):
-    cost: Amount  # What the commit added to the site's charges.
-    decision: Decision
 
 
 class Commit(Message, frozen=True, tag=2):
@@ -258,10 +254,6 @@ class Abort(Message, frozen=True, tag=3):
     # By attempt number. It decides an attempt that is in doubt, and affects no other.
     keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
     floor: Number = 0
-    # Up to this number, entries that the coordinator has lost may have published an attempt.
-    last_uncertain_attempt: Number = 0
-    # By attempt number: the analyst whose quota pays if the site has committed it.
-    payers: dict[Number, Name] = msgspec.field(default_factory=dict)
 
 
 CallBody = Prepare | Commit | Abort
@@ -292,7 +284,6 @@ class Votes(Message, frozen=True, tag=1):
         bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
     ] = b""
     time_ms: Number = 0  # Unix time at the site, which dates its charges after a restore.
-    committed: AttemptNumbers = ()  # The site has committed these, or is in doubt about that.
 
 
 class Committed(Message, frozen=True, tag=2):
@@ -342,13 +333,13 @@ class Acknowledgement(Message, frozen=True, tag=2):
     revocation_ids: RevocationIds = ()  # Sent with `offers`.
     rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
     sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
-    cold_start_id: CallId = b""  # Set until the coordinator has checked itself against its sites.
+    is_cold_start: bool = False  # The coordinator has yet to test some site's `log_position`.
     site_rollback_id: CallId = b""  # `Status.rollback_id` of the site's latest status.
     rollback_attempt: Number = 0  # The last attempt that started before `rollback_id` changed.
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
-    open_attempts: tuple[Number, ...] | None = None  # Set until the site has confirmed the epoch.
+    needs_proofs: bool = False  # Until the site has reported after a cold start or a rollback.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -383,17 +374,11 @@ class Status(Message, frozen=True, tag=2):
     lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
     drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
     needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
-    cold_start_id: CallId = b""  # Of the acknowledgement that `lost_revocation_ids` answers.
     rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
     is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
-    confirmed_event_number: Number = 0  # The latest that any coordinator has acknowledged.
-    ledger_sequence: Number = 0  # Of the position at which `charged` was read.
-    # Only during the coordinator's cold start. They can show that it lost an attempt's outcome.
-    committed_attempts: tuple[Number, ...] = ()
-    floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
     log_position: LogPosition | None = None  # The latest in the site's log.
-    # Answers `Acknowledgement.open_attempts`, once the site has logged its `fence_id`.
-    commit_proofs: dict[Number, CommitProof] | None = None
+    # By committed attempt. Answers `needs_proofs`, once the site has logged that `fence_id`.
+    commit_proofs: dict[Number, Decision] | None = None
 
 
 # With "recovery", the cursor is the id of a recovery run, which the query starts or polls.

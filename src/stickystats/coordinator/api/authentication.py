@@ -8,7 +8,7 @@ from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.messages import ApiRequest, CheckAccess
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.model import Refused
-from stickystats.coordinator.state.rollback import is_override_unrecorded
+from stickystats.coordinator.state.numbering import is_override_unrecorded
 
 # Per analyst and replica. A body costs one more token per BYTES_PER_TOKEN.
 REQUESTS_PER_S = 100

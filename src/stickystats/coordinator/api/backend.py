@@ -8,7 +8,6 @@ from typing import Any
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE, get_cold_start_id
 from stickystats.coordinator.state.commands import Call, Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
@@ -26,6 +25,11 @@ MAX_LONG_POLLS = 20_000
 BARRIERS_PER_S = 500
 BARRIER_BURST = 16
 MIN_TIMER_DELAY_S = 0.001  # uvloop rounds a shorter delay to zero.
+COLD_START_MESSAGE = (
+    "the coordinator has rebooted, so administrators' changes, invitations and new releases wait "
+    "until sites have confirmed that it lost no revocation, or the operator runs "
+    "`stickystats network confirm-sites`"
+)
 
 
 def get_time_ms() -> int:
@@ -46,7 +50,7 @@ class Backend:
         self.loop = asyncio.get_running_loop()
         self._next_readers: list[asyncio.Future[bool]] = []
         self._outstanding_barrier_count = 0
-        self._report_ids, self._report_deadline_s = (b"", b""), 0.0
+        self._fence_id, self._report_deadline_s = b"", 0.0
         self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
         self._long_polls: set[asyncio.Future[bool]] = set()
         self._long_poll_counts: Counter[str | None] = Counter()  # By analyst.
@@ -84,15 +88,12 @@ class Backend:
     def is_awaiting_sites(self) -> bool:
         """Once per cold start or rollback, the sites that are up get some time to report."""
         state = self.machine.state
-        if state.cold_start is None and not state.outdated_sites:
+        if state.cold_start is None and all(item.is_open for item in state.datasets.values()):
             return False
-        if (ids := (get_cold_start_id(state), state.rollback_id)) != self._report_ids:
-            self._report_ids, self._report_deadline_s = ids, self.loop.time() + COLD_START_TIMEOUT_S
-        # A site that is in no roster may never connect again, and then stays outdated.
-        return self.loop.time() < self._report_deadline_s and (
-            state.cold_start is not None
-            or any(map(self.machine.registry.list_outdated_sites, state.datasets))
-        )
+        if state.fence_id != self._fence_id:
+            self._fence_id = state.fence_id
+            self._report_deadline_s = self.loop.time() + COLD_START_TIMEOUT_S
+        return self.loop.time() < self._report_deadline_s
 
     def require_site_reports(self) -> None:
         """Raise `Problem` if a site has not reported since a cold start."""

@@ -106,7 +106,6 @@ class Attempt:
     had_invalid_reply: bool = False  # Its values may not fit their packed size.
     are_predecessors_void: bool = False  # As in some site's `Votes`.
     delaying_sites: tuple[str, ...] = ()  # Those that postponed the last finished prepare.
-    shared_draw_retry_count: int = 0  # Prepares that were repeated; see `shared_draws`.
     # The answers to the latest round.
     postponing_sites: tuple[str, ...] = ()
     vote_signatures: bytes = b""
@@ -155,8 +154,8 @@ def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
         if not is_attempt_number_refused(refusal)
     }
     if not causes:
-        detail = "sites refused every attempt number as closed; send the request again"
-        return Refusal("site_policy", detail, tuple(sorted(refusals)))
+        detail = "sites had already closed this attempt; send the request again"
+        return Refusal("unavailable", detail, tuple(sorted(refusals)))
     codes = {refusal.code for refusal in causes.values()}
     code = next((code for code in SITE_REFUSAL_CODES if code in codes), "site_policy")
     details = [f"{site}: {refusal.detail}" for site, refusal in causes.items()]

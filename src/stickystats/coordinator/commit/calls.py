@@ -4,17 +4,20 @@ from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.reply_sizes import ReplySizes
+from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
-from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.coordinator.state.schemas import get_schema_versions
 from stickystats.protocol import messages
+from stickystats.protocol.schema_transfer import get_schema_digest
 
 MAX_NETWORK_DIGESTS = 1024
 
 
 class CallBuilder:
-    def __init__(self, machine: CoordinatorMachine, backlog: Backlog) -> None:
+    def __init__(self, machine: CoordinatorMachine, backlog: Backlog, signer: Signer) -> None:
+        self._machine = machine
+        self._signer = signer
         self._state = machine.state
         self._archive = machine.archive
         self._backlog = backlog
@@ -45,7 +48,6 @@ class CallBuilder:
                 tuple(request.supersedes),
                 self._get_schema_version(request),
                 vote_signatures=b"".join(request.vote_signatures.values()),
-                requires_charged_draws=request.requires_charged_draws,
                 restrictions=request.restrictions,
             )
             for request in (attempt.request for attempt in batch)
@@ -62,6 +64,7 @@ class CallBuilder:
             tuple(request.attempt for request in requests),
             self._reply_sizes.select_packed_sizes(batch),
             collectors,
+            {request.attempt: self._create_decision(request) for request in requests},
         )
 
     def create_abort(self, batch: list[Attempt], links: Links) -> messages.Abort:
@@ -79,8 +82,19 @@ class CallBuilder:
             tuple(numbers),
             keeps_charge,
             self._get_floor(dataset, links),
-            get_last_uncertain_attempt(self._state),
         )
+
+    def _create_decision(self, request: Request) -> messages.Decision:
+        schemas, release_id = self._state.datasets[request.dataset].schemas, request.release_id
+        is_inherited = request.supersedes or request.inherited_schema_version
+        contexts = self._archive.list_inherited_contexts(release_id) if is_inherited else []
+        decision = messages.Decision(
+            request.analyst,
+            self._machine.admission.ledger.payers.list_earlier_payers(request),
+            tuple((get_schema_digest(schemas[version - 1]), count) for version, count in contexts),
+            tuple(request.supersedes),
+        )
+        return self._signer.sign_decision(request.attempt, release_id, decision)
 
     def _get_schema_version(self, request: Request) -> int:
         network = self._archive.get_network(request.network_snapshot_id)

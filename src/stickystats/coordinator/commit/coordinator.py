@@ -30,24 +30,12 @@ from stickystats.coordinator.commit.withheld_schemas import (
     find_withheld_schemas,
     omit_withheld_schemas,
 )
+from stickystats.coordinator.recovery.machine import RecoveryMachine
+from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
-from stickystats.coordinator.state.cold_start import (
-    get_cold_start_id,
-    has_lost_progress,
-    is_site_unchecked,
-)
 from stickystats.coordinator.state.drops import settlement
-from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
-from stickystats.coordinator.state.rollback import is_override_unrecorded
-from stickystats.coordinator.state.unrecovered_charges import (
-    get_bounds,
-    measure_unrecovered_charges,
-    merge_bounds,
-    subtract_pending_charges,
-)
-from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
@@ -106,7 +94,7 @@ class Coordinator:
         self._history_pages: list[tuple[Peer, bytes]] = []
         self.driver: Driver | None = None  # Present while this replica leads.
         self.recoveries: Recoveries | None = None  # Likewise.
-        self.machine: CoordinatorMachine
+        self.machine: RecoveryMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
 
@@ -143,9 +131,9 @@ class Coordinator:
         if unanswered is not None:
             return unanswered
         sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
-        unrepaired = self.driver.list_sites_with_lost_roster(request) if self.driver else ()
+        outdated = self.machine.registry.list_outdated_sites(request.dataset)
         sites = tuple(site for site in sites if site not in request.dropped_sites)
-        return [site for site in sites if not self.is_site_up(site) or site in unrepaired]
+        return [site for site in sites if not self.is_site_up(site) or site in outdated]
 
     def is_site_up(self, site: str) -> bool:
         return self.get_link(site).is_up(self._now_ms)
@@ -173,7 +161,8 @@ class Coordinator:
             self.driver.remove_request(request)
 
     def restore(self, state: bytes | None) -> None:
-        self.machine = CoordinatorMachine(self._group.records, state, self)
+        self.machine = RecoveryMachine(self._group.records, state, self)
+        self._site_checks = SiteChecks(self.machine, self.signer, self._propose)
         self._closed_ids = list(self._watchers)
         self.on_registry_change()
         self._submissions.on_restored(self.machine.state)
@@ -189,7 +178,7 @@ class Coordinator:
         rollback_id = self.machine.state.rollback_id
         self.machine.apply(entry)
         if self.machine.state.rollback_id != rollback_id and self.driver is not None:
-            # A site that has rebooted too must learn this before its next vote.
+            # Every dataset is closed until its sites have logged the new epoch.
             self._acknowledge_all_sites()
         if self.machine.state.revocation_ids[-1:] != last_revocation and self.driver is not None:
             # Until a site has logged it, a rollback here would undo the revocation.
@@ -201,14 +190,12 @@ class Coordinator:
             self._unacknowledged[link] = self._site_offer_versions.get(entry.site, 0)
             if entry.event.number >= self._proposed_events.get(entry.site, 0):
                 self._notify_event_waiters(entry.site)
-        elif isinstance(entry, commands.CheckSite) and self.driver is not None:
+        elif isinstance(entry, commands.ConfirmSite) and self.driver is not None:
             self.driver.on_link_up(self.get_link(entry.site))
         elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
             self.driver.on_votes_recorded(entry.call_id)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
             self.driver.publisher.on_part_applied(entry)
-        if self.driver is not None:
-            self.driver.on_requests_closed(self._closed_ids)
         self._submissions.on_applied(entry, self.machine.state)
         self._notify_watchers()
 
@@ -244,10 +231,12 @@ class Coordinator:
                 self._origin + term.to_bytes(8),
                 followers,
                 self._get_position,
-                self._are_calls_suspended,
+                self._site_checks.get_signed_position,
+                machine.state.needs_report,
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
+            self.signer,
             self.get_link,
             self._now_ms,
         )
@@ -261,7 +250,8 @@ class Coordinator:
             self.driver.now_ms = now_ms
 
     def get_deadline_ms(self) -> float:
-        driver_deadline_ms = math.inf if self.driver is None else self.driver.get_deadline_ms()
+        driver = self.driver if self._has_incarnation() else None
+        driver_deadline_ms = math.inf if driver is None else driver.get_deadline_ms()
         deadline_ms = min(self._submissions.deadline_ms, self._slice_caller.deadline_ms)
         if self.recoveries is not None:
             deadline_ms = min(deadline_ms, self.recoveries.deadline_ms)
@@ -325,11 +315,11 @@ class Coordinator:
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
         output += self._slice_caller.take_messages(self._now_ms)
-        if self.driver is None:
+        if self.driver is None or not self._has_incarnation():
             return output
         output += self._history_pages
         self._history_pages.clear()
-        if self._unacknowledged and self._has_incarnation():
+        if self._unacknowledged:
             output += self._flush_acknowledgements(self.driver)
         return output + self.driver.flush()
 
@@ -354,17 +344,20 @@ class Coordinator:
         self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
     ) -> None:
         self._collector.remove_expired_replies(link.name, self._now_ms)
-        previous = (link.peer, link.term, link.leader_nonce, link.is_up(self._now_ms))
+        previous = (link.peer, link.term, link.leader_nonce, link.fence_id)
+        was_up = link.is_up(self._now_ms)
         if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
             return
-        if status.is_serving and previous != (peer, status.term, status.leader_nonce, True):
+        is_unchanged = previous == (peer, status.term, status.leader_nonce, link.fence_id)
+        if status.is_serving and not (was_up and is_unchanged):
             self.driver.on_link_up(link)
+        if not self._site_checks.check_position(link, status, self._now_ms):
+            return
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
-        if self._check_site(link, status, size_bytes):
-            self._record_event(link, status, size_bytes)
-            self._confirm_view(link, status)
+        self._record_event(link, status, size_bytes)
+        self._site_checks.confirm_site(link, status, self._now_ms)
 
     def _record_event(self, link: Link, status: messages.Status, size_bytes: int) -> None:
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
@@ -378,7 +371,7 @@ class Coordinator:
             self._propose(commands.RecordSiteEvent(link.name, event))
 
     def _has_incarnation(self) -> bool:
-        """The entry that starts this leader's incarnation also records a rollback."""
+        """Until that entry is applied, the state can lack this leader's segment, and an epoch."""
         return self.machine.state.incarnation_term >= self._group.term
 
     def _repeat_revocations(self, link: Link, revocation_ids: tuple[bytes, ...]) -> None:
@@ -388,57 +381,6 @@ class Coordinator:
             link.checked_revocation_ids = revocation_ids
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
-
-    def _are_calls_suspended(self, site: str) -> bool:
-        """Return whether a call could act on a rollback that the state does not show yet.
-
-        Its numbers would hide those of lost attempts, and its abort would deny a lost publication.
-        """
-        state = self.machine.state
-        return is_site_unchecked(state, site) or is_override_unrecorded(state, self._group.term)
-
-    def _check_site(self, link: Link, status: messages.Status, size_bytes: int) -> bool:
-        """Return whether the site's events may be logged: before its check, one can hide a loss."""
-        state = self.machine.state
-        if not is_site_unchecked(state, link.name):
-            return True
-        is_current = status.cold_start_id == get_cold_start_id(state)
-        if not is_current or not link.take_log_credit(size_bytes, self._now_ms):
-            return False
-        reported_ids = status.lost_revocation_ids
-        lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
-        # A rollback that is already recorded explains the events that an outdated view lacks.
-        event_number = 0 if link.name in state.outdated_sites else status.confirmed_event_number
-        report = (status.last_attempt, lost_ids, event_number, has_lost_progress(state, status))
-        self._propose(commands.CheckSite(status.cold_start_id, link.name, *report))
-        return True
-
-    def _confirm_view(self, link: Link, status: messages.Status) -> None:
-        """A status with the current rollback id was created after the rollback."""
-        state, site = self.machine.state, link.name
-        is_outdated, logged = site in state.outdated_sites, state.unrecovered_charges.get(site, {})
-        position = state.sites[site].position
-        if (
-            not (is_outdated or logged)
-            or status.rollback_id != state.rollback_id
-            or not status.is_position_checked
-            # The account can have later charges than `status`, which would hide lost ones.
-            or (position is not None and status.ledger_sequence < position.sequence)
-        ):
-            return
-        upper = measure_unrecovered_charges(state, site, status.charged)
-        lower = subtract_pending_charges(state, site, upper)
-        if is_outdated or merge_bounds(state, site, upper, lower) != get_bounds(state, site):
-            entry = commands.ConfirmView(
-                state.rollback_id,
-                site,
-                status.event_number,
-                {name: format_amount(amount) for name, amount in upper.items()},
-                {name: format_amount(amount) for name, amount in lower.items()},
-            )
-            size_bytes = len(encode(entry))  # Every checkpoint holds it, as it does an event.
-            if size_bytes <= MAX_EVENT_BYTES and link.take_log_credit(size_bytes, self._now_ms):
-                self._propose(entry)
 
     def _acknowledge_all_sites(self) -> None:
         self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
@@ -451,8 +393,8 @@ class Coordinator:
                 self._start_incarnation(link.last_attempt)
 
     def _start_incarnation(self, highest_attempt: int) -> None:
-        terms = (self._group.term, self.machine.state.incarnation_term)
-        self._propose(numbering.create_incarnation_entry(*terms, highest_attempt, self._origin))
+        term = self._group.term
+        self._propose(numbering.create_incarnation_entry(term, highest_attempt, self._origin))
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:
@@ -469,9 +411,6 @@ class Coordinator:
                 )
                 self._history_pages.append((peer, encode(page)))
 
-        # A repair ends with a query, and quotas are then exact before the site's next status.
-        if link.last_status is not None and link.name not in self.machine.state.outdated_sites:
-            self._confirm_view(link, link.last_status)
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1
@@ -489,7 +428,7 @@ class Coordinator:
         for link, offer_version in self._unacknowledged.items():
             if link.peer is not None:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
-                is_checked = not is_site_unchecked(state, link.name)
+                is_checked = not state.needs_report(link.name)
                 has_offers &= is_checked
                 has_sparse_floor = link.needs_sparse_floor and is_checked
                 schema_range, link.schema_range = link.schema_range, None
@@ -508,10 +447,13 @@ class Coordinator:
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
-                    cold_start_id=get_cold_start_id(state),
+                    is_cold_start=state.get_open_check() is not None,
                     site_rollback_id=link.rollback_id,
                     rollback_attempt=state.last_unrecorded_attempt,
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
+                    log_position=self._site_checks.get_signed_position(),
+                    replaced_position=self._site_checks.get_replaced_position(link),
+                    needs_proofs=not is_checked,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

@@ -8,7 +8,7 @@ the attempts of a batch different events, as mixed votes do, the batch splits.
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.assembly import Assemblies
@@ -17,7 +17,6 @@ from stickystats.coordinator.commit.attempts import (
     Event,
     assign_vote_signatures,
     combine_refusals,
-    is_attempt_number_refused,
 )
 from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
@@ -27,11 +26,10 @@ from stickystats.coordinator.commit.links import Link, Links
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
 from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
-from stickystats.coordinator.commit.shared_draws import SharedDraws
-from stickystats.coordinator.state.commands import Publish, Readmit, Refuse
-from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
+from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.state.commands import Publish, Refuse
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Request
+from stickystats.coordinator.state.model import Dataset, Request
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.policy import is_requester_refusal
@@ -44,10 +42,6 @@ RETRY_DELAY_MS = 250.0
 # A site is asked again only once the round has ended, so in an older round its postponement is
 # stale: the attempt then waits only for the sites that have not answered.
 POSTPONEMENT_TIMEOUT_MS = 5000.0
-# Per request and term. A cheating site can claim that every attempt number is closed.
-MAX_READMISSIONS = 4
-# Per attempt and term. The other payer's attempt can be stalled, or be queued behind this one.
-MAX_SHARED_DRAW_RETRIES = 20
 MAX_DETAIL_LENGTH = 1000
 MIN_SLICED_SHARE_FRACTION = 1 / 8
 
@@ -62,6 +56,7 @@ class Driver:
         caller: Caller,
         assemblies: Assemblies,
         publisher: Publisher,
+        signer: Signer,
         get_link: Callable[[str], Link],
         now_ms: float,
     ) -> None:
@@ -72,24 +67,18 @@ class Driver:
         self._get_link = get_link
         self._get_roster_links = lru_cache(maxsize=64)(self._create_links)
         self._backlog = Backlog()
-        self._shared_draws = SharedDraws(machine)
-        self._calls = CallBuilder(machine, self._backlog)
+        self._calls = CallBuilder(machine, self._backlog, signer)
         self._schedulers: dict[str, Scheduler] = defaultdict(Scheduler)  # By dataset.
         self._batchers = (Batcher(), Batcher())  # By `is_heavy`.
         self._interval = BatchInterval()
         self._active: dict[int, Attempt] = {}  # By number.
         self._refusing_sites: dict[tuple[str, str], frozenset[str]] = {}  # By dataset and analyst.
-        self._readmission_counts: dict[bytes, int] = {}  # By release id.
-        self._last_inherited_attempt = machine.state.last_attempt
         self._recording_batches: dict[bytes, list[Attempt]] = {}  # By the prepare's call id.
         self._retries: list[Attempt] = []
         self._retry_ms = math.inf
-        self._waiters: dict[int, set[Attempt]] = {}  # By the attempt that pays their shared draw.
-        self._resumable_attempts: set[Attempt] = set()  # Waiters whose paying attempt has ended.
         self._may_activate = False
         self._proposed_sweep_count = machine.sweep_entry_count
-        self._was_superseding = False
-        self._is_awaiting_roster = False
+        self._was_blocked = False
         self.caller = caller
         self.assemblies = assemblies
         self.publisher = publisher
@@ -102,8 +91,6 @@ class Driver:
 
     def add_request(self, request: Request) -> None:
         self._backlog.add(request)
-        if request.vote_signatures:
-            self._shared_draws.add_request(request)
         self._schedulers[request.dataset].add(request, self.now_ms)
         self._may_activate = True
 
@@ -118,8 +105,6 @@ class Driver:
         self._schedulers[request.dataset].add(request, self.now_ms)
 
     def _stop_attempt(self, request: Request) -> None:
-        self._shared_draws.remove_request(request)
-        self._resumable_attempts.update(self._waiters.pop(request.attempt, ()))
         self._schedulers[request.dataset].remove(request)
         self._may_activate = True
         if (attempt := self._active.pop(request.attempt, None)) is None:
@@ -129,12 +114,6 @@ class Driver:
         call_round = self.caller.rounds.get(attempt.call_id)
         if call_round is not None and not any(other.is_open for other in call_round.attempts):
             del self.caller.rounds[attempt.call_id]
-
-    def on_requests_closed(self, release_ids: Iterable[bytes]) -> None:
-        """Call after an entry is applied. A request that it has admitted again keeps its count."""
-        for release_id in release_ids:
-            if release_id not in self._state.requests:
-                self._readmission_counts.pop(release_id, None)
 
     def on_link_up(self, link: Link) -> None:
         self._may_activate = True
@@ -194,16 +173,13 @@ class Driver:
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Start what can start, and return the calls that are due."""
         self._continue_sweeps()
-        self._may_activate |= self._is_awaiting_roster
         if self._may_activate and self.now_ms >= self._batchers[False].get_ready_ms():
-            self._may_activate = self._is_awaiting_roster = False
+            self._may_activate = False
             for dataset, scheduler in self._schedulers.items():
                 self._activate_requests(dataset, scheduler)
         for batcher in self._batchers:
             if self.now_ms >= batcher.get_deadline_ms():
                 self._start_batches(batcher)
-        if self._resumable_attempts:
-            self._resume_waiters()
         if self.now_ms >= self._retry_ms:
             retries, self._retries, self._retry_ms = self._retries, [], math.inf
             for batch in self._group_attempts(retries):
@@ -225,21 +201,6 @@ class Driver:
         is_stale = self.get_round_age_ms(request) >= POSTPONEMENT_TIMEOUT_MS
         delaying_sites = () if is_stale else attempt.delaying_sites
         return sorted({link.name for link in links}.union(delaying_sites))
-
-    def list_sites_with_lost_roster(self, request: Request) -> list[str]:
-        """Return the sites for which `request` must not start; see `state.lost_rosters`.
-
-        Each has unpinned the active roster, or may report that in an event that is not yet logged.
-        """
-        state = self._state
-        if not state.predates_rollback(request):
-            return []
-        roster_id = state.datasets[request.dataset].roster_id
-        return list_sites_without_roster(state, self._archive, roster_id) or [
-            link.name
-            for link in self._get_links(request)
-            if link.event_number > state.sites[link.name].event_number
-        ]
 
     def get_round_age_ms(self, request: Request) -> float:
         call_round = self._find_round(request)
@@ -281,22 +242,17 @@ class Driver:
         if applied_count >= self._proposed_sweep_count and self._machine.can_continue_sweeps():
             self._proposed_sweep_count = applied_count + 1
             self.publisher.log_sweep_step()
-        is_superseding = any(item.supersession_sweep for item in self._state.datasets.values())
-        self._may_activate |= self._was_superseding
-        self._was_superseding = is_superseding
+        self._may_activate |= self._was_blocked
+        self._was_blocked = any(map(_is_blocked, self._state.datasets.values()))
 
     def _activate_requests(self, dataset: str, scheduler: Scheduler) -> None:
-        # Until the sweep ends, another attempt can be merged into a successor.
-        if not scheduler.has_queued() or self._state.datasets[dataset].supersession_sweep:
+        if not scheduler.has_queued() or _is_blocked(self._state.datasets[dataset]):
             return
         now_ms, checked_links = self.now_ms, None
         while (request := scheduler.find_next(now_ms)) is not None:
             links = self._get_links(request)
             # While a site is known to be down, a request reserves nothing at the others.
             if links is not checked_links and not all(link.is_up(now_ms) for link in links):
-                return
-            if self.list_sites_with_lost_roster(request):
-                self._is_awaiting_roster = True
                 return
             checked_links = links
             scheduler.start(request, len(links))
@@ -318,14 +274,6 @@ class Driver:
             if key in self._refusing_sites and not attempt.request.supersedes:
                 attempt.screening_sites = self._refusing_sites[key]
             attempt.advance_phase("started_after_refusal" if attempt.screening_sites else "started")
-        for batch in self._group_attempts(attempts):
-            self._start_phase(batch)
-
-    def _resume_waiters(self) -> None:
-        """Repeat the prepares of `_resumable_attempts` before `RETRY_DELAY_MS` has passed."""
-        resumable, self._resumable_attempts = self._resumable_attempts, set()
-        attempts = [attempt for attempt in self._retries if attempt in resumable]
-        self._retries = [attempt for attempt in self._retries if attempt not in resumable]
         for batch in self._group_attempts(attempts):
             self._start_phase(batch)
 
@@ -431,12 +379,6 @@ class Driver:
             and not all(link.is_up(self.now_ms) for link in self._get_links(request))
         ):
             return "site_down"
-        may_retry = attempt.shared_draw_retry_count < MAX_SHARED_DRAW_RETRIES
-        if may_retry and (number := self._shared_draws.find_paying_attempt(request)):
-            self._waiters.setdefault(number, set()).add(attempt)
-            attempt.shared_draw_retry_count += 1
-            return "postponed"
-        self._shared_draws.add_request(request)
         return event
 
     def _record_votes(self, call_id: bytes, site: str, votes: messages.Votes) -> None:
@@ -465,22 +407,16 @@ class Driver:
 
     def _create_refusal(self, attempt: Attempt) -> Refuse:
         request = attempt.request
-        entry_type: Callable[..., Refuse] = Refuse
         if request.withdrawal:
             charged_sites = tuple(sorted(attempt.charged_sites))
             return Refuse(
                 request.release_id, request.attempt, {}, request.withdrawal, charged_sites
             )
         refusal = combine_refusals(attempt.refusals)
-        if all(map(is_attempt_number_refused, attempt.refusals.values())):
-            if (count := self._readmission_counts.pop(request.release_id, 0)) < MAX_READMISSIONS:
-                self._readmission_counts[request.release_id] = count + 1
-                is_inherited = request.attempt <= self._last_inherited_attempt
-                entry_type = partial(Readmit, requires_charged_draws=is_inherited)
-        else:
+        if refusal.code != "unavailable":
             self._refusing_sites[request.dataset, request.analyst] = frozenset(refusal.sites)
         outcome = (refusal, tuple(sorted(attempt.charged_sites)), attempt.are_predecessors_void)
-        return entry_type(
+        return Refuse(
             request.release_id, request.attempt, {}, *outcome, is_requester_refusal(refusal)
         )
 
@@ -510,6 +446,11 @@ class Driver:
             for name, position in positions.items()
             if (logged := sites[name].position) is None or position.sequence > logged.sequence
         }
+
+
+def _is_blocked(dataset: Dataset) -> bool:
+    """Until a supersession sweep ends, another attempt can be merged into a successor."""
+    return dataset.supersession_sweep is not None or not dataset.is_open
 
 
 def _get_positions(links: Links) -> dict[str, Position]:

@@ -10,6 +10,7 @@ from stickystats.protocol.messages import (
     MAX_COPIED_BYTES,
     Acknowledgement,
     Call,
+    LogPosition,
     Position,
     SchemaRange,
     Status,
@@ -57,6 +58,8 @@ class Link:
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
+    fence_id: bytes = b""  # As the site reports it.
+    tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
     last_status: Status | None = None
     drifted_datasets: tuple[str, ...] = ()
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
@@ -111,6 +114,7 @@ class Link:
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
+        self.fence_id = status.log_position.fence_id if status.log_position else b""
         self.replicas[peer], self.last_status = None, status
         return True
 

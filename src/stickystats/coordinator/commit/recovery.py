@@ -16,7 +16,7 @@ from stickystats.coordinator.commit.recovery_run import (
 from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
 from stickystats.coordinator.state.archive import NetworkRecord
 from stickystats.coordinator.state.commands import FinishRecovery
-from stickystats.coordinator.state.lost_rosters import has_lost_outcome
+from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.rollback import may_report_history
 from stickystats.protocol.messages import RecoveryAnswer
 from stickystats.query.identity import hash_fields

@@ -22,7 +22,7 @@ from stickystats.coordinator.commit.recovery_run import (
 )
 from stickystats.coordinator.state.archive import Network, Redirect, Saved
 from stickystats.coordinator.state.commands import RecoveredRelease, RecoverReleases
-from stickystats.coordinator.state.lost_rosters import has_lost_outcome
+from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.coordinator.state.rollback import may_report_history

@@ -20,7 +20,7 @@ from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.links import CallOutbox, Link, Links
 from stickystats.coordinator.commit.slices import SiteCall, SliceCall
 from stickystats.protocol import messages
-from stickystats.protocol.messages import CallBody, Position
+from stickystats.protocol.messages import CallBody, LogPosition, Position
 
 MIN_TIMEOUT_MS = 10.0
 MAX_TIMEOUT_MS = 1000.0
@@ -71,6 +71,7 @@ class Caller:
         call_id_prefix: bytes,
         followers: Followers,
         get_position: Callable[[Link], Position | None],
+        get_log_position: Callable[[], LogPosition],
         is_suspended: Callable[[str], bool],
     ) -> None:
         """A site for which `is_suspended` holds gets no call, as if it were unreachable."""
@@ -78,6 +79,7 @@ class Caller:
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
+        self._get_log_position = get_log_position
         self._outbox = CallOutbox()
         self.rounds: dict[bytes, Round] = {}  # By call id.
         self.deadline_ms = math.inf
@@ -104,7 +106,9 @@ class Caller:
         """Send a call that belongs to no round."""
         if link.peer is not None and not self._is_suspended(link.name):
             position, encoded = self._get_position(link), messages.encode_body(body)
-            call = messages.Call(position, next(self._call_ids), 1, encoded)
+            call = messages.Call(
+                position, next(self._call_ids), 1, encoded, self._get_log_position()
+            )
             self._outbox.add_call(link, call, 1)
 
     def accepts_relayed_reply(self, link: Link, reply: messages.Reply) -> bool:
@@ -224,11 +228,13 @@ class Caller:
                 self._send_call(call_round, link, copy_count)
         fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
         for name, site_calls in slices.items():
-            self._followers.send_message(name, SliceCall(*fields, site_calls))
+            self._followers.send_message(
+                name, SliceCall(*fields, site_calls, self._get_log_position())
+            )
 
     def _send_call(self, call_round: Round, link: Link, copy_count: int) -> None:
         if self._is_suspended(link.name):
             return
         fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
-        call = messages.Call(self._get_position(link), *fields)
+        call = messages.Call(self._get_position(link), *fields, self._get_log_position())
         self._outbox.add_call(link, call, copy_count)

@@ -12,7 +12,16 @@ from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group, Peer
 from stickystats.coordinator.commit.links import CallOutbox, Link
-from stickystats.protocol.messages import Call, Committed, Failure, Message, Position, Reply, encode
+from stickystats.protocol.messages import (
+    Call,
+    Committed,
+    Failure,
+    LogPosition,
+    Message,
+    Position,
+    Reply,
+    encode,
+)
 from stickystats.protocol.recent_calls import RecentCalls
 
 REPORT_DELAY_MS = 15.0  # The last reply of a slice, and an error, are reported at once.
@@ -26,6 +35,7 @@ class SliceCall(Message, frozen=True, tag=5):
     transmission: int
     body: bytes
     site_calls: list[SiteCall]  # In the order of sending.
+    log_position: LogPosition | None = None
 
 
 class SliceReplies(Message, frozen=True, tag=6):
@@ -54,7 +64,9 @@ class SliceCaller:
             sites |= earlier.unanswered_sites
         self._slices.put_item(call.call_id, _Slice(leader, sites, set()), 0, now_ms)
         for site, position, copy_count in call.site_calls:
-            site_call = Call(position, call.call_id, call.transmission, call.body)
+            site_call = Call(
+                position, call.call_id, call.transmission, call.body, call.log_position
+            )
             self._outbox.add_call(link := self._get_link(site), site_call, copy_count)
             if not link.replicas:
                 self.add_reply(site, Reply(None, call.call_id, Failure()), now_ms)

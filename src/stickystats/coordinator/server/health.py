@@ -6,14 +6,16 @@ from collections.abc import Iterator
 from functools import partial
 from math import inf
 
+from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.commit.withheld_schemas import find_withheld_schemas
+from stickystats.coordinator.recovery.cold_start import list_awaited_sites
+from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.cold_start import COLD_START_MESSAGE, list_awaited_sites
-from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
-from stickystats.coordinator.state.rollback import are_sites_suspended, list_unrecovered_datasets
+from stickystats.coordinator.state.legacy.lost_rosters import list_sites_without_roster
+from stickystats.coordinator.state.rollback import list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples

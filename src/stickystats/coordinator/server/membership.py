@@ -5,9 +5,9 @@ import msgspec
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.commit.recovery import RECOVER_METHOD
+from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, describe_network
-from stickystats.coordinator.state.rollback import are_sites_suspended
 from stickystats.protocol.joining import JoinRequest, JoinResponse
 from stickystats.protocol.messages import encode
 from stickystats.runtime.host import get_monotonic_ms

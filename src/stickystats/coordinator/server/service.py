@@ -20,6 +20,7 @@ from stickystats.coordinator.api.indexing import CatalogueIndex
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.router import Router
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.recovery.cold_start import SKIPPED_SITES_MESSAGE, list_skipped_sites
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.server.fork_server import ForkServer
 from stickystats.coordinator.server.front_ends import FrontEnds
@@ -27,7 +28,6 @@ from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.restored_token import confirm_restored_token
-from stickystats.coordinator.state.cold_start import SKIPPED_SITES_MESSAGE, list_skipped_sites
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,

@@ -14,7 +14,6 @@ from stickystats.coordinator.state.archive import (
     get_idempotency_id,
 )
 from stickystats.coordinator.state.budgets import SiteAmounts
-from stickystats.coordinator.state.cold_start import confirm_requesters
 from stickystats.coordinator.state.commands import (
     Admit,
     CloseAttempt,
@@ -30,10 +29,12 @@ from stickystats.coordinator.state.drops.supersession import Supersession
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
 from stickystats.coordinator.state.idempotency import (
     check_idempotency_key,
+    move_key,
     release_retried_key,
 )
 from stickystats.coordinator.state.ledger import Demand, Ledger
-from stickystats.coordinator.state.lost_rosters import has_lost_outcome
+from stickystats.coordinator.state.legacy.ledger import LegacyLedger
+from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
     CoordinatorState,
@@ -48,7 +49,6 @@ from stickystats.coordinator.state.pooled import PooledMechanisms
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
 from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
-from stickystats.coordinator.state.unrecovered_charges import get_max_amount, is_report_missing
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
@@ -58,14 +58,11 @@ from stickystats.query.pooled import read_mechanism
 STALE_SCHEMA = "stale_schema"
 # The same call is sent again after these, and must then be decided again.
 RETRYABLE_CODES = (STALE_SCHEMA, "rate_limited", "unavailable")
-UNRECOVERED_CHARGES_DETAIL = (
-    ", but releases that the coordinator's rollback lost may have spent that; send the request "
-    "again once the stewards have run `stickystats cluster reconcile --repair`"
-)
 
 
 class Admission:
     _supersession_class = Supersession
+    _ledger_class = Ledger
 
     def __init__(
         self, state: CoordinatorState, archive: Archive, registry: Registry, observer: Observer
@@ -75,7 +72,7 @@ class Admission:
         self._registry = registry
         self._observer = observer
         self.queue = OpenRequests(state, archive, observer)
-        self.ledger = Ledger(state, archive)
+        self.ledger = self._ledger_class(state, archive)
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
         self.supersession = self._supersession_class(
@@ -143,9 +140,6 @@ class Admission:
                 detail = f"the budgets of {command.dataset!r} are in epsilon and do not accept rho"
                 raise Refused("site_policy", detail, sites)
             costs[statistic_id] = cost
-        # The replica that submitted `command` may not have applied the cold start yet.
-        is_provisional = command.is_provisional or self._state.cold_start is not None
-        rollback_id = self._state.rollback_id if is_provisional else None
         network = self._archive.get_network(network_snapshot_id)
         release_id = get_release_id(network_snapshot_id, statistic_ids)
         return Request(
@@ -154,13 +148,12 @@ class Admission:
             network_snapshot_id,
             command.definitions,
             costs,
-            [Requester(command.analyst, command.purpose, rollback_id)],
+            [Requester(command.analyst, command.purpose)],
             value_count=command.value_count,
             is_quota_per_site=command.columns is not None,
             source=command.source,
             has_margin=command.has_margin,
             restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
-            rollback_id=self._state.rollback_id,
         )
 
     def admit(self, command: Admit) -> bytes:
@@ -175,6 +168,8 @@ class Admission:
                 return release_id  # It is refused, so it binds no key.
             if new_key is not None:
                 key_group = self._assign_key_group(request)
+            elif command.idempotency_key is not None:
+                move_key(self._archive, command, self._assign_key_group(request))
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
@@ -209,8 +204,7 @@ class Admission:
             self.queue.remove_request(request)
         elif isinstance(entry, Refuse):
             if entry.charged_sites:
-                costs_quota = isinstance(entry, Readmit) and bool(self._state.rules_version)
-                self._charge_sites(request, entry.charged_sites, costs_quota)
+                self._charge_sites(request, entry)
             self.ledger.refund(request)
             if request.withdrawal:
                 self._refuse_request(request, request.withdrawal)
@@ -232,7 +226,8 @@ class Admission:
             self.queue.remove_request(pending)
         is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
         if not is_saved and request.release_id not in self._state.requests:
-            self.ledger.charge_deferred_quota(request, attempt)
+            if isinstance(self.ledger, LegacyLedger):
+                self.ledger.charge_deferred_quota(request, attempt)
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
@@ -261,7 +256,7 @@ class Admission:
         self._archive.put_network(network_id, record)
         if defers_quota and (entry.origin is None or not entry.origin.analyst):
             request = Request(b"", entry.dataset, network_id, (), costs, [])
-            self.ledger.defer_quota(request, network_id)
+            self._defer_quota(request)
         new_ids = tuple(
             statistic_id
             for statistic_id, cost in costs.items()
@@ -319,30 +314,22 @@ class Admission:
         """Return the first requester whose quota fits now. Raise `Refused` if none ever can."""
         quotas, dataset, shortfalls = self.ledger.quotas, request.dataset, []
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
-        sites = demand.quota.sites
-        is_unreported = is_report_missing(self._state, sites)
-        max_lost = get_max_amount(self._state.unrecovered_charges, dataset, sites)
-        min_lost = get_max_amount(self._state.min_unrecovered_charges, dataset, sites)
         for requester in request.requesters:
             analyst = requester.analyst
             total = quotas.get_total(analyst, dataset)
             if total is None or not demand.quota.get_maximum():
                 return requester
             charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
-            deferred = quotas.get_deferred_amount(analyst, dataset, roster_id, demand.quota)
-            remaining = total - charged - deferred
-            reserved = quotas.get_account(analyst, dataset).reserved
-            if cost <= remaining - reserved - max_lost and not is_unreported:
+            remaining = total - charged
+            if cost <= remaining - quotas.get_account(analyst, dataset).reserved:
                 return requester
-            if cost > remaining - (0 if is_unreported else min_lost):
+            if cost > remaining:
                 shortfalls.append((max(0, remaining), cost, analyst))
         if len(shortfalls) < len(request.requesters):
             return None
         raise QuotaExceeded(
             {
-                analyst: f"needs {self._state.datasets[dataset].unit} {format_amount(cost)}, "
-                f"the analyst's quota has {format_amount(remaining)} left"
-                + (UNRECOVERED_CHARGES_DETAIL if cost <= remaining else "")
+                analyst: self._describe_shortfall(dataset, remaining, cost)
                 for remaining, cost, analyst in sorted(shortfalls, reverse=True)
             }
         )
@@ -353,6 +340,12 @@ class Admission:
         self.ledger.quotas.clear_cache()
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
+
+    def _describe_shortfall(self, dataset: str, remaining: int, cost: int) -> str:
+        return (
+            f"needs {self._state.datasets[dataset].unit} {format_amount(cost)}, "
+            f"the analyst's quota has {format_amount(remaining)} left"
+        )
 
     def _assign_key_group(self, request: Request) -> int:
         request.key_groups = request.key_groups or [request.sequence]
@@ -442,7 +435,7 @@ class Admission:
             request.merge_requesters(equal)
 
     def _retry_request(self, request: Request) -> None:
-        if self._is_superseded(request):
+        if self._is_superseded(request) or not self._state.datasets[request.dataset].is_open:
             return
         try:
             with self.queue.update_request(request):
@@ -475,10 +468,7 @@ class Admission:
         A request that only reservations block waits. If it were refused, and those reservations
         were then refunded, fewer requests would succeed than fit.
         """
-        is_confirmed = True
-        if any(item.rollback_id is not None for item in request.requesters):
-            sites = self._archive.get_network(request.network_snapshot_id).record.sites
-            is_confirmed = confirm_requesters(self._state, request, sites)
+        is_confirmed = self._confirm_request(request)
         self._registry.check_snapshots_are_live(request.network_snapshot_id)
         self.mechanisms.check_request(request)
         demand = self.ledger.get_demand(request)
@@ -492,6 +482,13 @@ class Admission:
         request.requesters = [payer, *others] if self._state.rules_version else [payer]
         self._reserve_request(request, demand)
         return True
+
+    def _confirm_request(self, request: Request) -> bool:
+        """Return whether each of its sites has shown that a cold start was no rollback."""
+        if (check := self._state.get_open_check()) is None:
+            return True
+        network = self._archive.get_network(request.network_snapshot_id)
+        return network.snapshots_by_site.keys().isdisjoint(check.unchecked_sites)
 
     def _reserve_request(self, request: Request, demand: Demand) -> None:
         request.attempt = allocate_attempt_number(self._state)
@@ -529,15 +526,15 @@ class Admission:
             record = self._archive.get_network(request.network_snapshot_id).record
             self._archive.add_inherited_contexts(request.release_id, [record.context])
 
-    def _charge_sites(self, request: Request, sites: tuple[str, ...], costs_quota: bool) -> None:
-        """Record charges that only `sites` made, under a network snapshot of those sites alone."""
-        partial_id = self._archive.put_partial_network(request.network_snapshot_id, sites)
-        if costs_quota:  # While it is reserved: the next attempt reserves none for charged draws.
-            self.ledger.charge_with_quota(request, partial_id)
-        else:
-            self.ledger.defer_quota(request, partial_id)
-            self.ledger.charge(request, partial_id)
+    def _charge_sites(self, request: Request, entry: Refuse) -> None:
+        """Record the charges of `entry.charged_sites`, under a network snapshot of those alone."""
+        network_id = request.network_snapshot_id
+        partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
+        self.ledger.charge_with_quota(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)
+
+    def _defer_quota(self, request: Request) -> None:
+        """Only version 0.6.0 did; see `legacy.ledger`."""
 
     def _add_to_catalogue(
         self, request: Request, release_id: bytes | None, network_snapshot_id: bytes

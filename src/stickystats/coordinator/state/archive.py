@@ -8,6 +8,7 @@ from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol.messages import (
+    EarlierPayer,
     Message,
     NetworkSnapshot,
     Refusal,
@@ -109,6 +110,7 @@ class UnsettledAttempt(Message, frozen=True):
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     restrictions: tuple[Restriction, ...] = ()
     payer: str = ""  # The analyst whose quota a settled commit costs, if any.
+    earlier_payers: tuple[EarlierPayer, ...] = ()
 
 
 _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
@@ -434,7 +436,7 @@ class Archive:
     def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
         """The first record stays: a later successor lacks the sites that were dropped first."""
         if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
-            fields = astuple(attempt) if attempt.payer else astuple(attempt)[:-1]
+            fields = astuple(attempt) if attempt.payer else astuple(attempt)[:-2]
             self._records.put(key, encode(_omit_empty_end(*fields)))
 
     def _read_record(self, key: bytes) -> bytes:

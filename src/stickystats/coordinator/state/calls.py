@@ -26,12 +26,14 @@ def apply_call(
     call: Call,
     command: Command,
     apply_command: Callable[[Command], Outcome],
+    is_aborted: Callable[[bytes], bool],
 ) -> Outcome:
-    """Return the outcome of the first copy of `call` that was applied."""
+    """Return the outcome of the first applied copy of `call`, unless its release `is_aborted`."""
     token_command = _get_token_command(command)
     token_hash = token_command.token_hash if token_command else None
-    if (record := records.get(CALL_PREFIX + call.call_id)) is not None:
-        applied = msgspec.msgpack.decode(record, type=_AppliedCall)
+    record = records.get(CALL_PREFIX + call.call_id)
+    applied = None if record is None else msgspec.msgpack.decode(record, type=_AppliedCall)
+    if applied is not None and not is_aborted(applied.release_id):
         if token_command is None or applied.refusal or applied.token_hash == token_hash:
             return Outcome(applied.release_id, applied.refusal)
         # Each copy has generated another token, and the caller can receive only the last copy's.

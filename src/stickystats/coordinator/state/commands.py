@@ -6,6 +6,8 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
+    EarlierPayer,
+    LogPosition,
     Message,
     Position,
     Refusal,
@@ -53,7 +55,7 @@ class Admit(Message, frozen=True, tag=1):
     # The schemas that `restricted_ids` were computed for. `None` if no schema needs that.
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
-    is_provisional: bool = False  # See `cold_start`.
+    is_provisional: bool = False  # Only in logs of version 0.6.0.
     redirected_key: str | None = None  # Only in logs of version 0.6.0.
     is_redirect_checked: bool = False  # Likewise.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
@@ -410,9 +412,8 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
 
 
 class Readmit(Refuse, frozen=True, tag=22):
-    """Like `Refuse`, but the sites refused only the attempt number, so the request stays open."""
+    """Only in logs of version 0.6.0 or earlier. The request stayed open, under a new number."""
 
-    # It may have ended in entries that a rollback lost. If that was a refusal, it must stay free.
     requires_charged_draws: bool = False
 
 
@@ -439,31 +440,45 @@ class StartIncarnation(Message, frozen=True, tag=31):
     step: int
     keeps_legacy_charges: bool = False  # False in logs of version 0.4.0.
     rules_version: int = 0  # See `CoordinatorState`.
-    nonce: bytes = b""  # Random per process, for `CoordinatorState.rollback_id`.
+    nonce: bytes = b""  # Random per process, for `CoordinatorState.log_chain_hash`.
 
 
 class RecordColdStart(Message, frozen=True, tag=50):
-    """See `cold_start`."""
+    """See `recovery.cold_start`."""
 
     cold_start_id: bytes
 
 
+class StartEpoch(Message, frozen=True, tag=52):
+    """A site holds `lost_position`, whose signature the leader has verified."""
+
+    lost_position: LogPosition
+
+
+class ConfirmSite(Message, frozen=True, tag=53):
+    """What a site reported after it had logged `fence_id`."""
+
+    fence_id: bytes
+    site: str
+    lost_revocation_ids: tuple[bytes, ...]
+    event_number: int | None  # The site's latest. `None` if its own ledger may be incomplete.
+    # Release id, attempt and `Decision.earlier_payers` of each commit with a verified signature.
+    proved_attempts: tuple[tuple[bytes, int, tuple[EarlierPayer, ...]], ...] = ()
+
+
 class CheckSite(Message, frozen=True, tag=51):
-    """What a site reported after it had learned of the cold start."""
+    """Only in logs of version 0.6.0."""
 
     cold_start_id: bytes
     site: str
     last_attempt: int
     lost_revocation_ids: tuple[bytes, ...]
     confirmed_event_number: int = 0
-    has_lost_progress: bool = False  # The leader's result of `cold_start.has_lost_progress`.
+    has_lost_progress: bool = False
 
 
 class ConfirmView(Message, frozen=True, tag=58):
-    """The site's latest event was `event_number` after it had learned of `rollback_id`.
-
-    Further entries for the same site and `rollback_id` can only lower its `unrecovered_charges`.
-    """
+    """Only in logs of version 0.6.0."""
 
     rollback_id: bytes
     site: str
@@ -502,6 +517,8 @@ AnyEntry = (
     | CloseBatch
     | StartIncarnation
     | RecordColdStart
+    | StartEpoch
+    | ConfirmSite
     | CheckSite
     | ConfirmView
     | ContinueSweeps

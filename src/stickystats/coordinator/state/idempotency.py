@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
 from stickystats.coordinator.state.model import Refused, Request
@@ -48,3 +50,10 @@ def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:
     if archive.get_idempotency(command.idempotency_id) is None:
         record = IdempotencyRecord(command.request_digest, command.network_snapshot_id)
         archive.put_idempotency(command.idempotency_id, record)
+
+
+def move_key(archive: Archive, command: Admit, key_group: int) -> None:
+    """Put the bound key of `command` into `key_group`. A retryable refusal left it in another."""
+    idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key or "")
+    if (record := archive.get_idempotency(idempotency_id)) and record.key_group != key_group:
+        archive.put_idempotency(idempotency_id, replace(record, key_group=key_group))

@@ -5,7 +5,6 @@ network snapshot with the same site snapshot, and otherwise reserved while a res
 needs it. So requests that share a draw hold its budget once, exactly as at the site.
 """
 
-from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,9 +13,9 @@ from stickystats.coordinator.state.budgets import Budgets, SiteAmounts, Sites
 from stickystats.coordinator.state.charges import Charges
 from stickystats.coordinator.state.holders import Holders
 from stickystats.coordinator.state.model import CoordinatorState, Request
+from stickystats.coordinator.state.payers import Payers
 from stickystats.coordinator.state.quotas import Quotas
 from stickystats.coordinator.state.restrictions import Draws, list_draws, select_statistic
-from stickystats.coordinator.state.unrecovered_charges import select_reconciled_sites
 from stickystats.query.identity import get_statistic_id
 
 
@@ -60,9 +59,10 @@ class Ledger:
         self.quotas = Quotas(state, archive)
         self._charges = Charges(state, archive)
         self._holders = Holders(archive)
+        self.payers = Payers(archive)
         for request in state.requests.values():
             if request.attempt:
-                self._holders.add_holder(request)
+                self._add_holder(request)
 
     def list_uncharged_ids(self, request: Request) -> list[bytes]:
         """Return the ids of the statistics that some site has yet to charge."""
@@ -114,12 +114,12 @@ class Ledger:
                 self._archive.put_partial_network(request.network_snapshot_id, sites)
         self.budgets.add_amounts(request.dataset, demand.unreserved, reserved_sign=1)
         self.quotas.add_reservation(request, demand.quota)
-        self._holders.add_holder(request)
+        self._add_holder(request)
 
     def charge(self, request: Request, network_snapshot_id: bytes) -> SiteAmounts:
         """Charge the draws of a reserved request at the sites of `network_snapshot_id`.
 
-        Return what that costs in quota.
+        Return what that costs in its own payer's quota.
         """
         network = self._archive.get_network(network_snapshot_id)
         uncharged = self._list_uncharged_costs(request, network)
@@ -131,6 +131,9 @@ class Ledger:
             self._charges.add_charges(request.dataset, uncharged, network_snapshot_id)
         amounts = _sum_costs(network.record.sites, uncharged.values())
         self.budgets.add_amounts(request.dataset, amounts, charged_sign=1, reserved_sign=-1)
+        if request.earlier_payers:
+            uncharged = self._charge_other_payers(request, uncharged)
+            amounts = _sum_costs(network.record.sites, uncharged.values())
         return _get_quota_amounts(request, amounts, uncharged)
 
     def charge_with_quota(self, request: Request, partial_network_id: bytes) -> None:
@@ -161,64 +164,7 @@ class Ledger:
         amounts = self.charge(request, request.network_snapshot_id)
         self._charge_quota(request, amounts)
 
-    def defer_quota(self, request: Request, network_snapshot_id: bytes) -> None:
-        """Call before a charge that costs no quota because its attempt ended unpublished.
-
-        The entries that a rollback lost can have published it. Its recovery then charges the quota.
-        """
-        if not self._state.rules_version:
-            return
-        self._record_reopened_payer(request)
-        network = self._archive.get_network(network_snapshot_id)
-        for key, (sites, cost) in self._list_uncharged_costs(request, network).items():
-            for site in sites:
-                draw = (request.dataset, site, network.snapshots_by_site[site], key)
-                self._archive.put_deferred_quota(draw, self._state.last_attempt)
-                if payer := self._archive.get_reopened_payer(draw):
-                    self.quotas.add_deferred_charge(payer, request.dataset, site, cost)
-
-    def charge_deferred_quota(self, request: Request, attempt: int = 0) -> None:
-        """Call for a recovered or republished release, before its other draws are charged.
-
-        If its lost `attempt` started after a deferral, that draw was free for it, and stays so.
-        """
-        network = self._archive.get_network(request.network_snapshot_id)
-        costs: Counter[str] = Counter()
-        for key, (sites, cost) in list_draws(request, network.record.sites).items():
-            if not self._archive.list_charged_network_ids(request.dataset, key):
-                continue  # Avoids one read per site.
-            for site in sites:
-                snapshot = network.snapshots_by_site[site]
-                draw = (request.dataset, site, snapshot, key)
-                if self._clear_deferred_quota(draw, cost, attempt):
-                    costs[site] += cost
-        if costs:
-            self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))
-
-    def charge_earlier_payers(
-        self, request: Request, payers: Iterable[tuple[str, bytes, str]]
-    ) -> None:
-        """Call first for a recovered release. `payers` is `RecoveredRelease.earlier_payers`."""
-        dataset, network_id = request.dataset, request.network_snapshot_id
-        network = self._archive.get_network(network_id)
-        draws = list_draws(request, network.record.sites)
-        costs: dict[str, Counter[str]] = defaultdict(Counter)  # By analyst, then site.
-        for site, key, analyst in payers:
-            sites, cost = draws.get(key, ((), 0))
-            if site not in sites:
-                continue
-            draw = (dataset, site, network.snapshots_by_site[site], key)
-            partial_id = self._archive.put_partial_network(network_id, (site,))
-            is_new = self.charge_site(dataset, key, partial_id, cost)
-            if is_new or self._clear_deferred_quota(draw, cost):
-                costs[analyst][site] += cost
-        for analyst, site_costs in costs.items():
-            amounts = SiteAmounts(network.record.sites, 0, site_costs)
-            self.quotas.add_charge(analyst, dataset, network.record.roster_id, amounts)
-
     def publish(self, request: Request) -> None:
-        if request.requires_charged_draws and self._state.rollback_id:
-            self.charge_deferred_quota(request)
         amounts = self.charge(request, request.network_snapshot_id)
         account = self.quotas.get_account(request.analyst, request.dataset)
         if not request.is_legacy or account.roster_id:
@@ -228,38 +174,27 @@ class Ledger:
         self._remove_holder(request)
 
     def refund(self, request: Request) -> None:
-        self._record_reopened_payer(request)
         amounts = self.get_demand(request).unreserved
         self.budgets.add_amounts(request.dataset, amounts, reserved_sign=-1)
         self._remove_holder(request)
 
-    def _record_reopened_payer(self, request: Request) -> None:
-        """Call before a reservation ends unpublished. A site's later report names no analyst.
-
-        A later request clears the payer at each site that can have no commit of the earlier one.
-        """
-        state, is_reopened = self._state, self._state.predates_rollback(request)
-        if not request.attempt or not (is_reopened or state.rollback_id):
-            return
-        network = self._archive.get_network(request.network_snapshot_id)
-        reconciled_sites = select_reconciled_sites(state, request.dataset, network.record.sites)
-        for key, (sites, _) in self._list_uncharged_costs(request, network).items():
-            for site in sites:
-                draw = (request.dataset, site, network.snapshots_by_site[site], key)
-                if is_reopened:
-                    self._archive.put_reopened_payer(draw, request.analyst)
-                elif site in reconciled_sites and self._archive.get_reopened_payer(draw):
-                    self._archive.put_reopened_payer(draw, "")
-
-    def _clear_deferred_quota(
-        self, draw: tuple[str, str, str, bytes], cost: int, attempt: int = 0
-    ) -> bool:
-        """As `Archive.clear_deferred_quota`, and subtract `cost` from the deferred charges."""
-        is_cleared = self._archive.clear_deferred_quota(draw, attempt)
-        if is_cleared and (payer := self._archive.get_reopened_payer(draw)):
-            dataset, site = draw[:2]
-            self.quotas.add_deferred_charge(payer, dataset, site, -cost)
-        return is_cleared
+    def _charge_other_payers(self, request: Request, draws: Draws) -> Draws:
+        """Charge the earlier payers of the newly charged `draws`, and return the other draws."""
+        draws, other_requests = dict(draws), {}
+        roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
+        for payer in self.payers.list_earlier_payers(request):
+            sites, cost = draws.get(key := payer.statistic_id, ((), 0))
+            paid_sites = set(payer.sites or sites)
+            if costs := {site: cost for site in sites if site in paid_sites}:
+                draws[key] = (tuple(site for site in sites if site not in costs), cost)
+                amounts = SiteAmounts(tuple(costs), 0, costs)
+                self.quotas.add_charge(payer.analyst, request.dataset, roster_id, amounts)
+                for other in self.payers.list_first_requests(request.dataset, key):
+                    other_requests[other.attempt] = other
+        for other in other_requests.values():  # Otherwise a draw counts as charged and as reserved.
+            self.quotas.remove_reservation(other)
+            self.quotas.add_reservation(other, self.get_demand(other).quota)
+        return draws
 
     def _charge_quota(self, request: Request, amounts: SiteAmounts) -> None:
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
@@ -274,6 +209,12 @@ class Ledger:
                 uncharged[key] = tuple(filter(set(draws[key][0]).__contains__, sites))
         return {key: (sites, draws[key][1]) for key, sites in uncharged.items() if sites}
 
+    def _add_holder(self, request: Request) -> None:
+        self._holders.add_holder(request)
+        if request.is_decided:
+            self.payers.add_request(request)
+
     def _remove_holder(self, request: Request) -> None:
+        self.payers.remove_request(request)
         self.quotas.remove_reservation(request)
         self._holders.remove_holder(request)

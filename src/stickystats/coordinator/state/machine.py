@@ -5,14 +5,21 @@ from collections import deque
 from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
-from stickystats.coordinator.state import cold_start, commands, numbering
+from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission import Admission
-from stickystats.coordinator.state.archive import Archive, ClosedRelease, Redirect, Saved
+from stickystats.coordinator.state.archive import (
+    Archive,
+    ClosedRelease,
+    Redirect,
+    RefusedRelease,
+    Saved,
+)
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
 from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.earlier import index_legacy_releases
 from stickystats.coordinator.state.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.legacy.admission import LegacyAdmission
+from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
 from stickystats.coordinator.state.legacy.upgrade import upgrade_to_rules_1, upgrade_to_rules_2
 from stickystats.coordinator.state.model import (
     CoordinatorState,
@@ -25,12 +32,6 @@ from stickystats.coordinator.state.model import (
 )
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.rollback import (
-    confirm_view,
-    detect_rollback,
-    may_have_lost_quota_charge,
-    record_reopened_attempts,
-)
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
@@ -82,15 +83,7 @@ class CoordinatorMachine:
 
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
-        unchecked_count = cold_start.count_unchecked_sites(self.state)
-        had_cold_start = self.state.cold_start is not None
         self._apply_entry(entry)
-        cold_start.update_cold_start(self.state, self.archive.get_roster)
-        has_cold_start_ended = had_cold_start and self.state.cold_start is None
-        if has_cold_start_ended or cold_start.count_unchecked_sites(self.state) < unchecked_count:
-            self.admission.retry_waiting()
-            if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
-                self._refresh_datasets()
         if self.state.rules_version and not rules_version:
             upgrade_to_rules_1(self.state, self.admission)
         if rules_version < 2 <= self.state.rules_version:
@@ -143,20 +136,8 @@ class CoordinatorMachine:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
             case commands.StartIncarnation():
-                detect_rollback(self.state, entry)
                 numbering.start_incarnation(self.state, entry)
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
-            case commands.RecordColdStart():
-                cold_start.record_cold_start(self.state, entry)
-                self.state.last_cold_start_attempt = self.state.last_attempt
-                record_reopened_attempts(self.state)
-            case commands.CheckSite():
-                if entry.lost_revocation_ids:
-                    self.registry.apply(commands.RecordLostRevocations(entry.lost_revocation_ids))
-                cold_start.check_site(self.state, entry)
-            case commands.ConfirmView():
-                confirm_view(self.state, entry)
-                self.admission.retry_waiting()
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)
@@ -250,35 +231,43 @@ class CoordinatorMachine:
                 return Outcome(refusal=error.refusal)
             return self._apply_command(command)
 
-        return apply_call(self.state, self._records, call, command, apply_authenticated)
+        def is_aborted(release_id: bytes) -> bool:
+            """A client retries a retryable refusal with the same call."""
+            release = self.get_release(release_id)
+            return isinstance(release, RefusedRelease) and release.refusal.code == "unavailable"
+
+        return apply_call(self.state, self._records, call, command, apply_authenticated, is_aborted)
 
     def _apply_command(self, command: commands.Command) -> Outcome:
         try:
-            if isinstance(command, commands.Admit):
-                return Outcome(self.admission.admit(command))
-            if isinstance(command, commands.BindIdempotencyKey):
-                bind_idempotency_key(self.archive, command)
-                return Outcome()
-            if isinstance(command, commands.RecordOutcome):
-                return Outcome(command.release_id, command.refusal)
-            if isinstance(command, commands.ResolveRequest):
-                if isinstance(self.admission, LegacyAdmission):
-                    self.admission.supersession.resolve_request(command)
-                return Outcome()
-            if isinstance(command, commands.AbandonReleases):
-                self._abandon_releases(command)
-                return Outcome()
-            if isinstance(command, commands.RecordSiteCharges):
-                self.admission.record_site_charges(command)
-                return Outcome()
-            if isinstance(command, commands.RecoverReleases):
-                self._recover_releases(command)
-                return Outcome()
-            self.registry.apply(command)
+            return self._run_command(command)
         except Refused as error:
             return Outcome(refusal=error.refusal)
         except ValueError as error:
             return Outcome(refusal=Refusal("invalid_request", str(error)[:1000]))
+
+    def _run_command(self, command: commands.Command) -> Outcome:
+        if isinstance(command, commands.Admit):
+            return Outcome(self.admission.admit(command))
+        if isinstance(command, commands.BindIdempotencyKey):
+            bind_idempotency_key(self.archive, command)
+            return Outcome()
+        if isinstance(command, commands.RecordOutcome):
+            return Outcome(command.release_id, command.refusal)
+        if isinstance(command, commands.ResolveRequest):
+            if isinstance(self.admission, LegacyAdmission):
+                self.admission.supersession.resolve_request(command)
+            return Outcome()
+        if isinstance(command, commands.AbandonReleases):
+            self._abandon_releases(command)
+            return Outcome()
+        if isinstance(command, commands.RecordSiteCharges):
+            self.admission.record_site_charges(command)
+            return Outcome()
+        if isinstance(command, commands.RecoverReleases):
+            self._recover_releases(command)
+            return Outcome()
+        self.registry.apply(command)
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
             self.admission.retry_waiting()
         elif isinstance(command, commands.CreateAnalyst):
@@ -322,7 +311,8 @@ class CoordinatorMachine:
                 (network_id, request.release_id) if release.inherited_contexts else ()
             ):
                 self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
-            self.admission.ledger.charge_earlier_payers(request, release.earlier_payers)
+            if isinstance(self.admission, LegacyAdmission):
+                self.admission.ledger.charge_earlier_payers(request, release.earlier_payers)
             self.admission.save_recovered_release(request, release.document, release.attempt)
 
     def _list_drained_names(

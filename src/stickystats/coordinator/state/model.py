@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, Position, Refusal, Restriction
+from stickystats.protocol.messages import DatasetView, EarlierPayer, Position, Refusal, Restriction
 from stickystats.protocol.roster import Member
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
@@ -131,6 +131,12 @@ class Dataset(msgspec.Struct):
         }
 
     is_settling: bool = False  # A site of the active roster has an unsettled attempt.
+    epoch_sweep: Sweep | None = None  # From a rollback until the dataset has recovered.
+
+    @property
+    def is_open(self) -> bool:
+        """A closed dataset admits no request, and starts no attempt."""
+        return self.epoch_sweep is None
 
     @property
     def is_superseding(self) -> bool:
@@ -153,7 +159,7 @@ class Dataset(msgspec.Struct):
 class Requester(msgspec.Struct, frozen=True, omit_defaults=True):
     analyst: str
     purpose: str
-    rollback_id: bytes | None = None  # At admission. Set while provisional; see `cold_start`.
+    rollback_id: bytes | None = None  # Only in checkpoints of version 0.6.0.
 
     @property
     def size_bytes(self) -> int:
@@ -210,10 +216,9 @@ class Request(msgspec.Struct):
     inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
     vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
     vote_time_ms: int = 0
-    requires_charged_draws: bool = False  # As in `Readmit`.
     site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
     restrictions: tuple[Restriction, ...] = ()
-    rollback_id: bytes = b""  # That of the state at admission.
+    earlier_payers: tuple[EarlierPayer, ...] = ()  # From its decision; see `payers`.
     is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
     withdrawal: Refusal | None = None  # The answer, once the sites have acknowledged the abort.
     dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
@@ -221,6 +226,8 @@ class Request(msgspec.Struct):
     sources: dict[bytes, str] = {}
     senders: dict[bytes, Senders] = {}
     target_network_id: bytes = b""
+    requires_charged_draws: bool = False
+    rollback_id: bytes = b""
 
     @property
     def is_legacy(self) -> bool:
@@ -248,7 +255,7 @@ class Request(msgspec.Struct):
             self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
         )
         request.vote_signatures, request.vote_time_ms, request.site_times_ms = {}, 0, {}
-        request.is_decided = False
+        request.is_decided, request.earlier_payers = False, ()
         return request
 
     def merge_requesters(self, other: "Request") -> None:
@@ -284,11 +291,11 @@ class Rollback(msgspec.Struct):
 
 
 class ColdStart(msgspec.Struct):
-    """See `cold_start`."""
+    """See `recovery.cold_start`."""
 
     cold_start_id: bytes
     unchecked_sites: list[str]
-    skipped_ranges: list[tuple[int, int]] = []  # Open intervals of numbers, one per incarnation.
+    skipped_ranges: list[tuple[int, int]] = []  # Only in checkpoints of version 0.6.0.
     has_rollback_id: bool = False  # A new `rollback_id` covers whatever this log has lost.
 
 
@@ -315,16 +322,12 @@ class CoordinatorState(msgspec.Struct):
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
-    # by version 0.5.0 or an earlier one, or in the time that a rollback lost.
+    # by version 0.5.0 or an earlier one, or in the time that a rollback of version 0.6.0 lost.
     last_unrecorded_attempt: int = 0
     cold_start: ColdStart | None = None
-    outdated_sites: list[str] = []  # From a new `rollback_id` until their `ConfirmView`.
-    # The `last_attempt` at the latest cold start. Old disks can lack the outcome of one up to this.
-    last_cold_start_attempt: int = 0
-    # Those that were open at a rollback or a cold start. Lost entries can have published them.
+    outdated_sites: list[str] = []  # From the start of an epoch until their `ConfirmSite`.
+    # Those that were open at a rollback. Lost entries can have published them.
     reopened_attempts: dict[int, None] = {}
-    unrecovered_charges: dict[str, dict[str, int]] = {}  # By site, then dataset; see that module.
-    min_unrecovered_charges: dict[str, dict[str, int]] = {}  # The lower bounds of those amounts.
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRecovery` since `rollback_id` changed.
@@ -332,17 +335,43 @@ class CoordinatorState(msgspec.Struct):
     first_lost_attempts: dict[str, int] = {}  # By site: where its repair starts. The default is 0.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
+    # The fields of a `LogPosition`; see `recovery.positions`.
+    epoch: int = 0
+    fence_id: bytes = b""
+    log_sequence: int = 0
+    log_chain_hash: bytes = b""
+    # Only in checkpoints of version 0.6.0; see `legacy.rollback`.
+    last_cold_start_attempt: int = 0
+    unrecovered_charges: dict[str, dict[str, int]] = {}
+    min_unrecovered_charges: dict[str, dict[str, int]] = {}
 
     def get_open_check(self) -> ColdStart | None:
         return self.cold_start or self.nonmember_check
 
+    def is_site_unchecked(self, site: str) -> bool:
+        return (check := self.get_open_check()) is not None and site in check.unchecked_sites
+
+    def needs_report(self, site: str) -> bool:
+        """Return whether the site has not reported since a cold start or a rollback."""
+        return site in self.outdated_sites or self.is_site_unchecked(site)
+
+    def is_site_recovered(self, site: str) -> bool:
+        """Return whether the log has all that the site knows of the latest rollback."""
+        return site not in self.outdated_sites
+
+    def record_reopened_attempts(self) -> None:
+        attempts = (request.attempt for request in self.requests.values())
+        self.reopened_attempts |= dict.fromkeys(filter(None, attempts))
+
     def predates_rollback(self, request: Request) -> bool:
-        """Return whether entries that a rollback lost can have ended `request`."""
+        """Only in logs of version 0.6.0: whether lost entries can have ended `request`."""
         needs_id = self.rollback is not None and self.rollback.needs_id
-        return bool(self.rules_version) and (needs_id or request.rollback_id != self.rollback_id)
+        return self.rules_version == 1 and (needs_id or request.rollback_id != self.rollback_id)
 
     def may_have_sent_commit(self, request: Request) -> bool:
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""
+        if self.rules_version >= 2:
+            return request.is_decided
         is_unrecorded = min((request.attempt, *request.supersedes)) <= self.last_unrecorded_attempt
         return bool(request.vote_signatures) or is_unrecorded or not self.rules_version
 

@@ -6,27 +6,18 @@ The step between incarnations is random. So a coordinator that was restored from
 reuse the numbers of the history that it lost, even before the sites have reported theirs.
 """
 
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state.commands import StartIncarnation, Submission
 from stickystats.coordinator.state.model import RULES_VERSION, CoordinatorState
 from stickystats.protocol.messages import SparseFloor
 
 COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
-MAX_SKIPPED_TERM_COUNT = 1024  # A quorum override skips far more terms, but is detected by them.
 
 
-def create_incarnation_entry(
-    term: int, previous_term: int, highest_attempt: int, origin: bytes
-) -> StartIncarnation:
-    """`highest_attempt` is the highest that a site reports, and `origin` is random per process.
-
-    `previous_term` is that of the log's latest incarnation. The leader of each term since then may
-    hold an uncommitted one, which old disks can still commit. Exceeding all of those keeps this
-    incarnation's numbers in the range that shows such a rollback.
-    """
-    skipped_term_count = min(max(term - previous_term - 1, 0), MAX_SKIPPED_TERM_COUNT)
+def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
+    """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
-    step += skipped_term_count * MAX_INCARNATION_STEP
     return StartIncarnation(
         term,
         highest_attempt,
@@ -37,14 +28,22 @@ def create_incarnation_entry(
     )
 
 
+def is_override_unrecorded(state: CoordinatorState, term: int) -> bool:
+    """Return whether the quorum was overridden between the latest incarnation and `term`."""
+    # The overridden replica's own term may have been lower than that incarnation's.
+    is_far_ahead = term - state.incarnation_term > OVERRIDE_TERM_INCREMENT // 2
+    return is_far_ahead and bool(state.incarnation_term or state.rules_version)
+
+
+def get_incarnation_base(state: CoordinatorState, entry: StartIncarnation) -> int:
+    incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
+    return (incarnation + entry.step) << COUNTER_BITS
+
+
 def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
     if entry.rules_version and not state.rules_version:
         state.last_unrecorded_attempt = state.last_attempt
-    incarnation = max(state.last_attempt, entry.highest_attempt) >> COUNTER_BITS
-    base = (incarnation + entry.step) << COUNTER_BITS
-    if (check := state.get_open_check()) is not None:
-        check.skipped_ranges.append((state.last_attempt, base))
-    state.last_attempt = base
+    state.last_attempt = get_incarnation_base(state, entry)
     state.incarnation_term = max(state.incarnation_term, entry.term)
     state.rules_version = max(state.rules_version, entry.rules_version)
 

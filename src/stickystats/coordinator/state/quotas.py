@@ -134,22 +134,6 @@ class Quotas:
             account.roster_maximum = max((charges[site] for site in members), default=0)
         account.charged = max(account.charged, account.roster_maximum)
 
-    def add_deferred_charge(self, analyst: str, dataset: str, site: str, amount: int) -> None:
-        add_count(self._open_account(analyst, dataset).deferred_charges, site, amount)
-
-    def get_deferred_amount(
-        self, analyst: str, dataset: str, roster_id: bytes, amounts: SiteAmounts
-    ) -> int:
-        """Return by how much the deferred charges can raise the sum of `find_tightest_site`."""
-        if not (deferred := self.get_account(analyst, dataset).deferred_charges):
-            return 0
-        costs = {site: cost + deferred.get(site, 0) for site, cost in amounts.list_amounts()}
-        raised = SiteAmounts(amounts.sites, 0, costs)
-        raised_sum = sum(self.find_tightest_site(analyst, dataset, roster_id, raised))
-        return max(
-            0, raised_sum - sum(self.find_tightest_site(analyst, dataset, roster_id, amounts))
-        )
-
     def open_recovered_accounts(self, analyst: str) -> None:
         """Give a new analyst the charges that a repair has recovered under that name."""
         accounts = self._state.analysts[analyst].accounts

@@ -40,7 +40,10 @@ def refuse_request(
         refusal = add_earlier_release(state, archive, request, refusal)
     archive.put_refusal(request.release_id, refusal, request.personal_refusals)
     archive.clear_inherited_contexts(request.release_id)
-    _release_keys(state, archive, queue, request)
+    if (
+        refusal.code != "unavailable"
+    ):  # Its retry must get the same snapshot, and so the same bytes.
+        _release_keys(state, archive, queue, request)
     queue.remove_request(request)
 
 

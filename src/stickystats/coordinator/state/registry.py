@@ -8,11 +8,9 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands, schemas
 from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
-from stickystats.coordinator.state.cold_start import is_site_unchecked
-from stickystats.coordinator.state.lost_rosters import list_sites_without_roster
+from stickystats.coordinator.state.legacy.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
-from stickystats.coordinator.state.rollback import confirm_sites, is_restore_obsolete
 from stickystats.coordinator.state.sites import (
     invite_site,
     is_removed,
@@ -73,17 +71,20 @@ class Registry:
             raise self._create_unavailable_error(dataset_name)
         return dataset.network_snapshot_id
 
-    def check_views_are_current(self, dataset_name: str) -> None:
+    def check_dataset_is_open(self, dataset_name: str) -> None:
         if sites := ", ".join(self.list_outdated_sites(dataset_name)):
             detail = f"no current snapshot is known of {sites} since the coordinator's rollback"
             raise Refused("unavailable", f"{detail}; each must connect and serve, or be dropped")
+        if not self._state.datasets[dataset_name].is_open:
+            raise Refused("unavailable", "the coordinator is ending the requests of its rollback")
 
     def list_outdated_sites(self, dataset_name: str) -> list[str]:
-        """Return the members whose latest publications a rollback may have lost."""
-        if not self._state.outdated_sites:
+        """Return the members for which the dataset waits after a rollback."""
+        state, dataset = self._state, self._state.datasets[dataset_name]
+        if dataset.is_open and not state.outdated_sites:
             return []
-        roster = self._archive.get_roster(self._state.datasets[dataset_name].roster_id)
-        return sorted(set(self._state.outdated_sites).intersection(roster.site_names))
+        sites = self._archive.get_roster(dataset.roster_id).site_names
+        return [site for site in sites if not state.is_site_recovered(site)]
 
     def _create_unavailable_error(self, dataset_name: str) -> Refused:
         dataset = self._state.datasets[dataset_name]
@@ -112,7 +113,7 @@ class Registry:
         if record.roster_id != self._state.datasets[record.dataset].roster_id:
             detail = "the roster changed after this snapshot; use the current snapshot"
             raise Refused("snapshot_retired", detail)
-        self.check_views_are_current(record.dataset)
+        self.check_dataset_is_open(record.dataset)
 
     def check_snapshots_are_live(self, network_snapshot_id: bytes) -> None:
         record = self._archive.get_network(network_snapshot_id).record
@@ -156,10 +157,6 @@ class Registry:
                 return self.analysts.set_token(command)
             case commands.ConfirmToken():
                 return self.analysts.confirm_token(command)
-            case commands.ConfirmOperatorToken():
-                if is_restore_obsolete(self._state, command.backup_attempt):
-                    return
-                return self.analysts.confirm_operator_token(command)
             case commands.RecordLostRevocations():
                 return repeat_revocations(self._state, self.analysts, command.revocation_ids)
             case commands.FinishRecovery():
@@ -167,8 +164,6 @@ class Registry:
                     self._state.rollback.recovered_sites.append(command.site)
                 self._state.repaired_sites.append(command.site)
                 return
-            case commands.ConfirmSites():
-                confirm_sites(self._state, command)
             case commands.RecoverDataset():
                 self._recover_dataset(command)
             case commands.RecoverSchema():
@@ -233,6 +228,7 @@ class Registry:
         is_activated = (
             bool(proposed_ids)
             and dataset.supersession_sweep is None
+            and not self._has_unreported_member(proposed_ids[0])
             and not self._drops_unchecked_site(dataset.roster_id, proposed_ids[0])
             and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
         )
@@ -243,13 +239,21 @@ class Registry:
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
         return is_activated
 
+    def _has_unreported_member(self, roster_id: bytes) -> bool:
+        """Its report can show that an attempt is decided, which a drop must then not refuse."""
+        state = self._state
+        return state.rules_version >= 2 and any(
+            state.is_site_unchecked(site) or not state.is_site_recovered(site)
+            for site in self._archive.get_roster(roster_id).site_names
+        )
+
     def _drops_unchecked_site(self, roster_id: bytes, proposed_id: bytes) -> bool:
         """A cold start waits for members only, and that site may be the one with intact disks."""
         if self._state.cold_start is None:
             return False
         sites = set(self._archive.get_roster(roster_id).site_names)
         dropped_sites = sites.difference(self._archive.get_roster(proposed_id).site_names)
-        return any(is_site_unchecked(self._state, site) for site in dropped_sites)
+        return any(self._state.is_site_unchecked(site) for site in dropped_sites)
 
     def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
         """Return the members that lack the roster or a snapshot, or have unsettled attempts."""

@@ -39,6 +39,8 @@ def register_site(
             f"site {member.name} is already registered with other keys; join from its original "
             "directory, or under a new name"
         )
+    if site is None and state.epoch:
+        state.outdated_sites.append(member.name)  # A rollback can have lost an earlier join.
     site = state.sites.setdefault(member.name, Site(member, authority))
     site.member, site.authority, site.is_authority_lost = member, authority, False
 

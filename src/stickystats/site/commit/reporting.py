@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Acknowledgement, CommitProof, DatasetOffer, Status
+from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Decision, Status
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.commands import RecordLogPosition
@@ -27,7 +27,6 @@ class Reporter:
         self._offer_version = 0
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
         self._lost_revocation_ids: tuple[bytes, ...] = ()
-        self._cold_start_id = b""
         self._proposed_entry: RecordLogPosition | None = None
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
@@ -66,8 +65,6 @@ class Reporter:
         )
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
         last_attempt = max((item.get_last_attempt() for item in state.datasets.values()), default=0)
-        is_cold_start = acknowledgement is not None and acknowledgement.cold_start_id
-        reported_datasets = state.datasets if is_cold_start else {}
         return Status(
             self._term,
             machine.is_serving,
@@ -80,22 +77,12 @@ class Reporter:
             event_number=state.event_number,
             schema_range=self.schema_fetcher.get_next_range(),
             lost_revocation_ids=self._lost_revocation_ids,
-            cold_start_id=self._cold_start_id,
             rollback_id=state.coordinator_rollback_id,
             is_position_checked=is_checked,
-            ledger_sequence=machine.audit.get_position().sequence,
-            confirmed_event_number=state.confirmed_event_number,
             drifted_datasets=tuple(
                 name for name, item in state.datasets.items() if item.drifted_hosts
             ),
             needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
-            committed_attempts=tuple(
-                number
-                for dataset in reported_datasets.values()
-                for number, attempt in dataset.attempts.items()
-                if attempt.state == "committed"
-            ),
-            floors={name: dataset.floor for name, dataset in reported_datasets.items()},
             log_position=state.log_position,
             commit_proofs=self._find_commit_proofs(machine),
         )
@@ -134,14 +121,19 @@ class Reporter:
         self._proposed_entry = entry
         return replace(entry, time_ms=time_ms)
 
-    def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, CommitProof] | None:
+    def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, Decision] | None:
         """Return `None` until the fence is logged, since a delayed commit could still follow."""
         acknowledgement, state = self.acknowledgement, machine.state
-        if acknowledgement is None or acknowledgement.open_attempts is None:
+        if acknowledgement is None or not acknowledgement.needs_proofs:
             return None
         if state.log_position is None or state.is_fenced(acknowledgement.log_position):
             return None
-        return machine.ledger.commits.find_proofs(acknowledgement.open_attempts)
+        return {
+            number: attempt.decision
+            for dataset in state.datasets.values()
+            for number, attempt in dataset.attempts.items()
+            if attempt.decision is not None
+        }
 
     def notify_waiters(self, machine: SiteMachine) -> None:
         """An event is confirmed once the site could prove its loss to a rolled-back coordinator."""
@@ -160,9 +152,6 @@ class Reporter:
         if acknowledgement.offers is not None:
             self._offer_version = acknowledgement.offer_version
             self.offers, self._incomplete_offers = None, acknowledgement.offers
-            if acknowledgement.cold_start_id != self._cold_start_id:
-                self._cold_start_id = acknowledgement.cold_start_id
-                self.request_status()
             known_ids = set(acknowledgement.revocation_ids)
             self._lost_revocation_ids = tuple(
                 item for item in machine.state.revocation_ids if item not in known_ids

@@ -31,10 +31,10 @@ from stickystats.site.state.commands import (
     CommitAttempt,
     PrepareAttempt,
 )
-from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.machine import SiteMachine
-from stickystats.site.state.model import Attempt, Dataset
+from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import DRIFT_REFUSAL
+from stickystats.site.state.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
@@ -184,7 +184,7 @@ class Responder:
             self.delegator.delegate_call(body, encoded_body, time_ms, self.now_ms, callback)
             return
         if isinstance(body, Commit):
-            pending.steps += _plan_commit(self._machine.ledger, body, time_ms)
+            pending.steps += _plan_commit(dataset, body, time_ms)
         else:
             entries = _plan_abort(dataset, body, time_ms)
             pending.steps += [replace(it, is_below_floor=pending.is_below_floor) for it in entries]
@@ -229,16 +229,14 @@ class Responder:
     def _get_answer(self, body: CallBody) -> messages.Answer:
         dataset = self._machine.state.datasets.get(body.dataset)
         if isinstance(body, Prepare):
-            votes = _get_votes(self._machine, dataset, body)
+            votes = _get_votes(dataset, body, self._machine.proofs)
             return replace(votes, time_ms=max(0, self._get_time_ms()))
         if isinstance(body, Abort):
-            return _get_abort_outcomes(self._machine.ledger, dataset, body)
-        if dataset is None:
-            return messages.NotPrepared()
+            return _get_abort_outcomes(dataset, body)
         # The shares of a batch leave only once all of it is charged.
-        if not (attempts := _find_attempts(self._machine.ledger, body, "committed")):
+        if dataset is None or _get_states(dataset, body) != {"committed"}:
             return messages.NotPrepared()
-        sealed = self._sealer.seal_reply(self._machine.ledger, dataset, body, attempts)
+        sealed = self._sealer.seal_reply(self._machine.ledger, dataset, body)
         self._sealed_bytes += messages.MAX_SEALED_BYTES if sealed is None else len(sealed)
         return messages.NotPrepared() if sealed is None else messages.Committed(sealed)
 
@@ -262,19 +260,21 @@ def _refuse_for_drift(step: _Step) -> _Step:
     return step
 
 
-def _find_attempts(ledger: Ledger, call: Commit, *states: str) -> list[Attempt]:
-    """Return the attempts of `call`, or none unless each is in one of `states`."""
-    attempts = [ledger.find_attempt(call.dataset, number) for number in call.attempts]
-    matching = [attempt for attempt in attempts if attempt and attempt.state in states]
-    return matching if len(matching) == len(attempts) else []
+def _get_states(dataset: Dataset, call: Commit) -> set[str]:
+    attempts = dataset.attempts
+    return {
+        attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
+        for number in call.attempts
+    }
 
 
-def _plan_commit(ledger: Ledger, call: Commit, time_ms: int) -> list[CommitAttempt]:
-    attempts = _find_attempts(ledger, call, "prepared", "committed")
+def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAttempt]:
+    if not _get_states(dataset, call) <= {"prepared", "committed"}:
+        return []
+    numbers = [number for number in call.attempts if dataset.attempts[number].state == "prepared"]
     return [
         CommitAttempt(time_ms, call.dataset, number, call.decisions.get(number))
-        for number, attempt in zip(call.attempts, attempts, strict=False)
-        if attempt.state == "prepared"
+        for number in numbers
     ]
 
 
@@ -284,25 +284,23 @@ def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttemp
             return True  # A tombstone, against a late prepare.
         is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
         is_new = attempt is not None and attempt.state != "aborted" and not attempt.is_unpublished
-        if attempt and attempt.state == "committed" and number <= call.last_uncertain_attempt:
-            is_new = False  # An `unpublished` event would prevent the recovery of its document.
         return is_decided or is_new
 
     def create_entry(number: int) -> AbortAttempt:
-        keeps_charge, payer = call.keeps_charge.get(number), call.payers.get(number, "")
-        return AbortAttempt(time_ms, call.dataset, number, keeps_charge, call.floor, payer)
+        keeps_charge = call.keeps_charge.get(number)
+        return AbortAttempt(time_ms, call.dataset, number, keeps_charge, call.floor)
 
     return list(map(create_entry, filter(needs_entry, call.attempts)))
 
 
-def _get_votes(machine: SiteMachine, dataset: Dataset | None, call: Prepare) -> messages.Votes:
+def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
     if dataset is None:
         return messages.Votes(dict.fromkeys(call.attempts, UNKNOWN_DATASET_REFUSAL))
-    refusals, postponed, void_predecessors, committed = {}, [], [], []
+    refusals, postponed, void_predecessors = {}, [], []
     signatures = [bytes(messages.VOTE_SIGNATURE_BYTES)] * len(call.requests)
     for index, request in enumerate(call.requests):
-        attempt = machine.ledger.find_attempt(call.dataset, number := request.attempt)
-        if attempt is None and dataset.is_closed(number):
+        attempt = dataset.attempts.get(number := request.attempt)
+        if dataset.is_closed(number):
             refusals[number] = CLOSED_REFUSAL
         elif attempt is None:
             postponed.append(number)
@@ -312,9 +310,7 @@ def _get_votes(machine: SiteMachine, dataset: Dataset | None, call: Prepare) -> 
             if attempt.refusal is not None:
                 refusals[number] = attempt.refusal
             else:
-                signatures[index] = machine.proofs.sign_vote(number, attempt.draw_ids)
-            if attempt.state == "committed" or number in dataset.in_doubt_draws:
-                committed.append(number)
+                signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
             if request.supersedes and dataset.are_attempts_void(request.supersedes, number):
                 void_predecessors.append(number)
     return messages.Votes(
@@ -322,18 +318,15 @@ def _get_votes(machine: SiteMachine, dataset: Dataset | None, call: Prepare) -> 
         tuple(postponed),
         tuple(void_predecessors),
         signatures=b"".join(signatures),
-        committed=tuple(committed),
     )
 
 
-def _get_abort_outcomes(ledger: Ledger, dataset: Dataset | None, call: Abort) -> messages.Aborted:
+def _get_abort_outcomes(dataset: Dataset | None, call: Abort) -> messages.Aborted:
     refunded, charged, in_doubt = [], [], []
     for number in call.attempts:
         if dataset is not None and number in dataset.in_doubt_draws:
             in_doubt.append(number)
-        elif dataset is not None and (
-            dataset.is_attempt_charged(number) or ledger.commits.find_attempt(call.dataset, number)
-        ):
+        elif dataset is not None and dataset.is_attempt_charged(number):
             charged.append(number)
         else:
             refunded.append(number)

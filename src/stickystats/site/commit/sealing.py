@@ -9,7 +9,7 @@ from stickystats.protocol.messages import MAX_SEALED_BYTES, Commit
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import Sealer, SiteValues
 from stickystats.site.state.ledger import Ledger
-from stickystats.site.state.model import Attempt, Dataset
+from stickystats.site.state.model import Dataset
 
 
 class ReplySealer:
@@ -21,10 +21,9 @@ class ReplySealer:
         )
         self.get_masker = lru_cache(maxsize=16)(lambda key: Masker(get_roster(key), keys))
 
-    def seal_reply(
-        self, ledger: Ledger, dataset: Dataset, call: Commit, attempts: list[Attempt]
-    ) -> bytes | None:
+    def seal_reply(self, ledger: Ledger, dataset: Dataset, call: Commit) -> bytes | None:
         """Return `None` for a batch that is empty or too large, or that mixes rosters."""
+        attempts = [dataset.attempts[number] for number in call.attempts]
         # Under a smaller roster's seal, a release would open without the sites that it lacks.
         if len({attempt.roster_id for attempt in attempts}) != 1:
             return None

@@ -265,7 +265,7 @@ class CommitAttempt(AttemptEntry, frozen=True, tag=4):
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     keeps_charge: bool | None = None
     floor: int = 0
-    payer: str = ""  # From `Abort.payers`.
+    payer: str = ""  # Only in logs of version 0.6.0.
     is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
 
 

@@ -13,7 +13,6 @@ from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import (
     ABORTED,
-    CommitProof,
     Decision,
     Refusal,
     ReleaseOrigin,
@@ -30,7 +29,6 @@ from stickystats.site.state.commands import (
     RequestedDraw,
     RestoreCharges,
 )
-from stickystats.site.state.commits import Commits
 from stickystats.site.state.model import Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     DRIFT_REFUSAL,
@@ -113,7 +111,6 @@ class Ledger:
         self._state = state
         self._records = records
         self._audit = audit
-        self.commits = Commits(records)
         self._holder_counts: dict[bytes, int] = {}
         for dataset in state.datasets.values():
             for attempt in dataset.attempts.values():
@@ -121,13 +118,6 @@ class Ledger:
                     self._hold_draws(set(attempt.draw_ids))
             for draw_ids in dataset.in_doubt_draws.values():
                 self._hold_draws(draw_ids)
-
-    def find_attempt(self, dataset_name: str, number: int) -> Attempt | None:
-        """Return the attempt, unless it is unknown, or closed without a recorded commit."""
-        dataset = self._state.datasets[dataset_name]
-        if dataset.is_closed(number):
-            return self.commits.find_attempt(dataset_name, number)
-        return dataset.attempts.get(number)
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
@@ -288,9 +278,7 @@ class Ledger:
         name, number, decision = entry.dataset, entry.attempt, entry.decision
         payer = "" if decision is None else decision.payer
         self._append_outcome("commit", name, number, attempt, cost, "", payer, decision)
-        if decision is not None:
-            proof = CommitProof(format_amount(cost), decision)
-            self.commits.record_commit(name, number, attempt, proof)
+        attempt.decision = decision
         if entry.attempt in dataset.in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
 
@@ -357,6 +345,12 @@ class Ledger:
                 self._resolve_doubt(name, number, keeps_charge=False)
         for number, attempt in attempts.items():
             self._add_doubt(number, attempt)
+
+    def restore_decided_releases(self) -> None:
+        """Log the decided attempts in doubt, which a rolled-back coordinator may have published."""
+        for dataset in self._state.datasets.values():
+            for number in list(dataset.in_doubt_releases):
+                self._restore_closed_release(dataset, number)
 
     def refund_closed_attempts(self, dataset_name: str, superseded_numbers: Iterable[int]) -> None:
         """Abort the prepared attempts that a restore has closed, since no call will end them."""

@@ -136,7 +136,9 @@ class SiteMachine:
         if self.state.is_fenced(position, replaced_position):
             return False
         if self.state.is_new_position(position):
-            self.state.log_position = position
+            previous, self.state.log_position = self.state.log_position, position
+            if position and position.epoch != (previous.epoch if previous else 0):
+                self.ledger.restore_decided_releases()
         return True
 
     def _check_noise_key(self) -> None:

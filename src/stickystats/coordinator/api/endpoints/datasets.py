@@ -147,7 +147,7 @@ class DatasetHandlers:
         dataset = machine.registry.get_dataset(name)
         try:
             machine.registry.resolve_network(name, None)
-            machine.registry.check_views_are_current(name)
+            machine.registry.check_dataset_is_open(name)
         except Refused as error:
             if machine.archive.get_roster(dataset.roster_id).members:
                 return error.refusal.detail

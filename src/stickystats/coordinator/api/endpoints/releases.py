@@ -111,7 +111,7 @@ class ReleaseHandlers:
         if release_id is None:
             raise Problem("not_found", "a release id has 64 hexadecimal digits")
         self._discount_repeat(caller, release_id)
-        result = await self._wait_for_response(caller, release_id, deadline_s)
+        result = await self._wait_for_response(caller, release_id, deadline_s, is_poll=True)
         if not isinstance(result, Redirect):
             return result
         new_id = follow_analyst(self._backend.machine.archive, release_id, caller.name)
@@ -186,7 +186,7 @@ class ReleaseHandlers:
 
         `unreconciled_accounts` was read before `command` was built.
         """
-        if self._backend.machine.state.outdated_sites:
+        if not self._backend.machine.registry.get_dataset(command.dataset).is_open:
             await self._wait_for_site_views(command, parsed, get_wait_s(request))
         machine = self._backend.machine
         if (
@@ -221,19 +221,18 @@ class ReleaseHandlers:
         """Give a site that is reconnecting after a rollback time, or refuse without an entry."""
         backend = self._backend
         deadline_s = backend.loop.time() + min(wait_s, SITE_VIEW_TIMEOUT_S)
-        while backend.machine.registry.list_outdated_sites(
-            command.dataset
-        ) and not self._is_saved_or_open(command, parsed):
+        while not (
+            backend.machine.registry.get_dataset(command.dataset).is_open
+            or self._is_saved_or_open(command, parsed)
+        ):
             if backend.loop.time() >= deadline_s:
-                backend.machine.registry.check_views_are_current(command.dataset)
+                backend.machine.registry.check_dataset_is_open(command.dataset)
             await asyncio.sleep(SITE_VIEW_POLL_INTERVAL_S)
 
     async def _submit_command(
         self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
-        if self._backend.machine.state.cold_start is not None:
-            command = replace(command, is_provisional=True)
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
         rejection = self._shedder.find_rejection(caller) or self._check_capacity(command)
         if rejection is not None and not self._is_saved_or_open(command, parsed):
@@ -287,7 +286,7 @@ class ReleaseHandlers:
         return machine.admission.is_admitted(release_id)
 
     async def _wait_for_response(
-        self, caller: Caller, release_id: bytes, deadline_s: float
+        self, caller: Caller, release_id: bytes, deadline_s: float, is_poll: bool = False
     ) -> ApiResponse | Redirect:
         if (stored := self.cache.get(release_id)) is not None:
             return _create_document_response(caller, release_id, stored)
@@ -302,7 +301,11 @@ class ReleaseHandlers:
         if release is None:
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
-            raise convert_refusal(select_refusal(release, caller.name, caller.is_administrator))
+            refusal = select_refusal(release, caller.name, caller.is_administrator)
+            if is_poll and refusal.code == "unavailable":
+                # Clients repeat a call that got 503, but only a POST starts the release again.
+                refusal = replace(refusal, code="rolled_back")
+            raise convert_refusal(refusal)
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)

@@ -12,15 +12,14 @@ answered, the coordinator does not know its budget, and new requests wait.
 """
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import compress, islice
 
 from stickystats.coordinator.state.archive import Archive, UnsettledAttempt
 from stickystats.coordinator.state.commands import RecordSiteCharges, SettleAttempts
 from stickystats.coordinator.state.model import CoordinatorState, Request, Site
-from stickystats.coordinator.state.rollback import get_last_uncertain_attempt
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
-from stickystats.query.identity import get_statistic_id
+from stickystats.query.identity import get_statistic_id, list_drawn_ids
 from stickystats.query.pooled import read_mechanism
 
 
@@ -34,7 +33,12 @@ def add_unsettled_attempt(
     is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
     payer = request.analyst if state.rules_version and not is_exempt else ""
     record = UnsettledAttempt(
-        request.network_snapshot_id, request.definitions, costs, request.restrictions, payer
+        request.network_snapshot_id,
+        request.definitions,
+        costs,
+        request.restrictions,
+        payer,
+        request.earlier_payers,
     )
     is_void = not request.is_decided and not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
@@ -62,10 +66,6 @@ def record_void_attempts(state: CoordinatorState, numbers: list[int]) -> None:
         site.void_attempts |= dict.fromkeys(n for n in numbers if n in site.unsettled_attempts)
 
 
-def _get_payer(archive: Archive, site: Site, number: int) -> str:
-    return site.unsettled_payers.get(number, archive.get_unsettled_attempt(number).payer)
-
-
 def create_aborts(state: CoordinatorState, archive: Archive, site: Site) -> list[messages.Abort]:
     """Return one call per dataset. An attempt stays in doubt while its successor is open."""
     undecided = {number for request in state.requests.values() for number in request.supersedes}
@@ -77,8 +77,6 @@ def create_aborts(state: CoordinatorState, archive: Archive, site: Site) -> list
             name,
             tuple(numbers),
             {item: item not in site.void_attempts for item in numbers if item not in undecided},
-            last_uncertain_attempt=get_last_uncertain_attempt(state),
-            payers={item: _get_payer(archive, site, item) for item in numbers},
         )
         for name, numbers in numbers_by_dataset.items()
     ]
@@ -110,9 +108,17 @@ def settle_attempts(
             record = archive.get_unsettled_attempt(number)
             payer = record.payer if payer is None else payer
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]
-            charges = RecordSiteCharges(
-                *(entry.site, dataset, snapshot, record.definitions, record.costs, entry.position),
-                restricted_ids=messages.get_restricted_ids(record.restrictions, entry.site),
-                origin=messages.ReleaseOrigin(b"", analyst=payer),
-            )
-            yield number, charges
+            restricted_ids = messages.get_restricted_ids(record.restrictions, entry.site)
+            decision = messages.Decision(payer, record.earlier_payers)
+            drawn_ids = list_drawn_ids(record.definitions, restricted_ids)
+            payers = [decision.get_payer(entry.site, drawn_id) for drawn_id in drawn_ids]
+            for analyst in dict.fromkeys(payers):
+                mask = [item == analyst for item in payers]
+                definitions = tuple(compress(record.definitions, mask))
+                costs = tuple(compress(record.costs, mask))
+                charges = RecordSiteCharges(
+                    *(entry.site, dataset, snapshot, definitions, costs, entry.position),
+                    restricted_ids=tuple(compress(restricted_ids, mask)),
+                    origin=messages.ReleaseOrigin(b"", analyst=analyst),
+                )
+                yield number, charges

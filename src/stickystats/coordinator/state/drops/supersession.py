@@ -79,8 +79,9 @@ class Supersession:
             if self._lacks_successor(request, roster_id):
                 sites = self._list_lost_sites(request, roster_id)
                 self._withdraw_request(request, _create_refusal(request, sites))
-        if request.withdrawal is None:
+        if request.withdrawal is None and not request.is_decided:
             self._queue.record_decision(request)
+            self._ledger.payers.add_decision(request)
         return request.withdrawal is None
 
     def start_sweep(self, name: str) -> None:
@@ -174,7 +175,7 @@ class Supersession:
             is_quota_per_site=old.is_quota_per_site,
             source=old.source,
             restrictions=self._keep_restrictions(old, network_id),
-            rollback_id=old.rollback_id,
+            earlier_payers=old.earlier_payers,
             is_decided=True,
         )
         archive = self._archive

@@ -10,9 +10,16 @@ from stickystats.coordinator.state.archive import (
     Saved,
     get_idempotency_id,
 )
-from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.commands import Admit, Readmit, Refuse
 from stickystats.coordinator.state.drops.redirects import MissingTarget
 from stickystats.coordinator.state.idempotency import check_idempotency_key
+from stickystats.coordinator.state.ledger import Demand
+from stickystats.coordinator.state.legacy.ledger import LegacyLedger
+from stickystats.coordinator.state.legacy.rollback import (
+    confirm_requesters,
+    get_max_amount,
+    is_report_missing,
+)
 from stickystats.coordinator.state.legacy.sources import (
     MAX_SOURCES,
     UNSTORED_SOURCE,
@@ -29,21 +36,31 @@ from stickystats.coordinator.state.model import (
     Senders,
     get_source_digest,
 )
+from stickystats.coordinator.state.refusals import QuotaExceeded
 
 # The limits under `rules_version` 0. The last two are per request.
 LEGACY_MAX_WAITING_REQUESTS = 1024
 LEGACY_MAX_REQUESTERS = 256
 LEGACY_MAX_IDEMPOTENCY_KEYS = 4096
+UNRECOVERED_CHARGES_DETAIL = (
+    ", but releases that the coordinator's rollback lost may have spent that; send the request "
+    "again once the stewards have run `stickystats cluster reconcile --repair`"
+)
 
 
 class LegacyAdmission(Admission):
     _supersession_class = LegacySupersession
+    _ledger_class = LegacyLedger
     supersession: LegacySupersession
+    ledger: LegacyLedger
 
     def create_request(self, command: Admit, network_snapshot_id: bytes) -> Request:
         digest = command.source_digest or get_source_digest(command.source)
         current_command = replace(command, source=b"", source_digest=digest)
         request = super().create_request(current_command, network_snapshot_id)
+        request.rollback_id = self._state.rollback_id
+        if command.is_provisional or self._state.cold_start is not None:
+            request.requesters = [Requester(command.analyst, command.purpose, request.rollback_id)]
         if command.source:
             request.sources = {command.source: command.analyst}
             request.senders = {digest: Senders((command.analyst,))}
@@ -86,6 +103,58 @@ class LegacyAdmission(Admission):
         elif self.queue.waiting_count:
             for request in [item for item in self._state.requests.values() if not item.attempt]:
                 self._retry_request(request)
+
+    def select_payer(self, request: Request, demand: Demand) -> Requester | None:
+        """Return the first requester whose quota fits now. Raise `Refused` if none ever can."""
+        quotas, dataset, shortfalls = self.ledger.quotas, request.dataset, []
+        roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
+        sites = demand.quota.sites
+        is_unreported = is_report_missing(self._state, sites)
+        max_lost = get_max_amount(self._state.unrecovered_charges, dataset, sites)
+        min_lost = get_max_amount(self._state.min_unrecovered_charges, dataset, sites)
+        for requester in request.requesters:
+            analyst = requester.analyst
+            total = quotas.get_total(analyst, dataset)
+            if total is None or not demand.quota.get_maximum():
+                return requester
+            charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
+            deferred = self.ledger.get_deferred_amount(analyst, dataset, roster_id, demand.quota)
+            remaining = total - charged - deferred
+            reserved = quotas.get_account(analyst, dataset).reserved
+            if cost <= remaining - reserved - max_lost and not is_unreported:
+                return requester
+            if cost > remaining - (0 if is_unreported else min_lost):
+                shortfalls.append((max(0, remaining), cost, analyst))
+        if len(shortfalls) < len(request.requesters):
+            return None
+        raise QuotaExceeded(
+            {
+                analyst: self._describe_shortfall(dataset, remaining, cost)
+                for remaining, cost, analyst in sorted(shortfalls, reverse=True)
+            }
+        )
+
+    def _describe_shortfall(self, dataset: str, remaining: int, cost: int) -> str:
+        suffix = UNRECOVERED_CHARGES_DETAIL if cost <= remaining else ""
+        return super()._describe_shortfall(dataset, remaining, cost) + suffix
+
+    def _confirm_request(self, request: Request) -> bool:
+        if all(item.rollback_id is None for item in request.requesters):
+            return True
+        sites = self._archive.get_network(request.network_snapshot_id).record.sites
+        return confirm_requesters(self._state, request, sites)
+
+    def _charge_sites(self, request: Request, entry: Refuse) -> None:
+        if isinstance(entry, Readmit) and self._state.rules_version:
+            return super()._charge_sites(request, entry)
+        network_id = request.network_snapshot_id
+        partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
+        self.ledger.defer_quota(request, partial_id)
+        self.ledger.charge(request, partial_id)
+        self._add_to_catalogue(request, None, partial_id)
+
+    def _defer_quota(self, request: Request) -> None:
+        self.ledger.defer_quota(request, request.network_snapshot_id)
 
     def _assign_source_key_group(self, request: Request, source: bytes) -> int:
         """Each source has its own group, since a drop can make it a separate request."""

@@ -20,16 +20,16 @@ from stickystats.coordinator.state.drops.settlement import (
     update_settling_flag,
 )
 from stickystats.coordinator.state.drops.supersession import Supersession
+from stickystats.coordinator.state.legacy.lost_rosters import (
+    has_lost_outcome,
+    is_replacement_recovered,
+    list_successor_network_ids,
+)
 from stickystats.coordinator.state.legacy.sources import (
     UNSTORED_SOURCE,
     create_redirect,
     merge_requests,
     select_sources,
-)
-from stickystats.coordinator.state.lost_rosters import (
-    has_lost_outcome,
-    is_replacement_recovered,
-    list_successor_network_ids,
 )
 from stickystats.coordinator.state.model import (
     Request,

@@ -2,7 +2,8 @@
 
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE
-from stickystats.coordinator.state.model import Account, CoordinatorState
+from stickystats.coordinator.state.budgets import SiteAmounts
+from stickystats.coordinator.state.model import Account, CoordinatorState, Requester
 from stickystats.protocol.messages import Refusal
 
 UNRESOLVED_REFUSAL = Refusal(
@@ -28,14 +29,40 @@ def upgrade_to_rules_1(state: CoordinatorState, admission: Admission) -> None:
             ledger.quotas.add_reservation(request, ledger.get_demand(request).quota)
 
 
+def _charge_deferred_quotas(state: CoordinatorState, admission: Admission) -> None:
+    """Sites have charged these amounts, and admission has already counted them."""
+    for name, analyst in state.analysts.items():
+        for dataset, account in analyst.accounts.items():
+            if costs := account.deferred_charges:
+                roster_id, amounts = (
+                    state.datasets[dataset].roster_id,
+                    SiteAmounts(tuple(costs), 0, costs),
+                )
+                admission.ledger.quotas.add_charge(name, dataset, roster_id, amounts)
+                account.deferred_charges = {}
+
+
 def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
+    state.unrecovered_charges, state.min_unrecovered_charges = {}, {}
+    if (rollback := state.rollback) is not None:
+        rollback.obsolete_roster_ids, rollback.known_roster_ids = [], []
+        rollback.unreported_sites = []
+    for dataset in state.datasets.values():
+        dataset.obsolete_roster_ids = None
+    _charge_deferred_quotas(state, admission)
     for request in list(state.requests.values()):
         with admission.queue.update_request(request):
-            request.is_decided = bool(request.attempt) and state.may_have_sent_commit(request)
+            is_unrecorded = 0 < request.attempt <= state.last_unrecorded_attempt
+            request.is_decided = bool(request.vote_signatures) or is_unrecorded
             request.is_decided |= bool(request.supersedes)  # Sites pass their votes on to it.
             request.has_margin |= not request.sources  # Versions up to 0.5.0 did not log that.
             if request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
                 request.source = min(sorted(request.sources), key=len)
             request.sources, request.senders = {}, {}
+            request.rollback_id, request.requires_charged_draws = b"", False
+            requesters = (Requester(item.analyst, item.purpose) for item in request.requesters)
+            request.requesters = list(dict.fromkeys(requesters))
+        if request.is_decided:
+            admission.ledger.payers.add_request(request)
         if request.target_network_id:
             admission.withdraw_request(request, UNRESOLVED_REFUSAL)

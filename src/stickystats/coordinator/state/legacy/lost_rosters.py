@@ -1,9 +1,7 @@
-"""Finds the open requests whose outcome a rollback lost together with a roster change.
+"""How version 0.6.0 found the open requests whose outcome a rollback lost with a roster change.
 
 A site unpins a roster only once a later one is active, and no request uses it. So the lost entries
-have published, refused or superseded such a request. The sites would now refuse it, which would
-release its idempotency keys and replace its redirect. Instead it waits, until a repair recovers its
-document or the roster. A recovered drop supersedes it again.
+have published, refused or superseded such a request.
 """
 
 from stickystats.coordinator.state.archive import Archive
