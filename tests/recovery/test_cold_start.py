@@ -101,7 +101,7 @@ def test_reboot_needs_no_report_of_a_site_that_is_in_no_roster(network):
     assert request_count(network).status == 200
 
 
-def test_site_asks_if_it_refuses_an_attempt_that_the_lost_time_published(network):
+def test_site_asks_if_both_sides_lost_the_commit_of_a_pending_release(network):
     network.stop_node("site-01-r1")
     disks = {"site-01-r1": network.save_disk("site-01-r1")}
     release_id = network.request_release([ages.create_new_count()], 1).json()["id"]
@@ -176,6 +176,7 @@ def test_new_release_waits_for_a_lost_publication(network, tmp_path, coordinator
     create_backup(coordinator, tmp_path / "backup", PASSPHRASE)
     roll_back_disks = copy_disks(network, "coordinator")
     ages.publish_rows(network, "site-02", "s2", 20)
+    assert request_count(network).status == 200  # site-01 now holds a later log position too.
     processes.stop_cluster(network.directory / "site-02")
     roll_back_disks()
     if coordinator_source == "backup":
@@ -184,10 +185,8 @@ def test_new_release_waits_for_a_lost_publication(network, tmp_path, coordinator
         network.nodes = {node.name: node for node in list_nodes(network.directory)}
     processes.start_cluster(coordinator)
     early = network.request_release([ages.create_new_count()], 0, node="coordinator-r1")
-    assert early.status == (503 if coordinator_source == "backup" else 202)
+    assert early.status == 503
     network.start_all()
-    if early.status == 202:
-        assert network.get_release(early.json()["id"]).status == 409
     wait_until(lambda: request_count(network).status == 200)
     assert ages.request_new_counts(network)["site-02"] == ("s2", 20)
 
@@ -343,20 +342,26 @@ def test_release_waits_for_an_absent_site_whose_drop_needs_confirmation(network)
     run_command(*drop_command)
     approve_all(site)
     path = f"/v1/releases/{response.json()['id']}?wait=60"
-    assert network.call_api("GET", path).status == 308
+    assert network.call_api("GET", path).json()["code"] == "roster_changed"
     assert network.call_api("POST", "/v1/releases?wait=60", body).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved release needs no site")
-def test_revoked_token_stays_revoked_on_old_disks_while_every_site_is_absent(network):
+def test_limit_revoked_token_reads_on_old_disks_until_a_site_reports(network):
     with network.create_client() as client:
         revoked_token = client.create_analyst("ada").token
     roll_back_disks = copy_disks(network, "coordinator")
     with network.create_client() as client:
         client.replace_token("ada")
+    assert request_count(network).status == 200
     processes.stop_cluster(network.directory)
     roll_back_disks()
     processes.start_cluster(network.directory / "coordinator")
+    assert network.call_api("GET", "/v1/me", token=revoked_token).status == 200
+    release_id = network.request_release([ages.create_new_count()], 0, token=revoked_token).json()[
+        "id"
+    ]
+    network.start_all()
+    assert network.get_release(release_id).json()["code"] == "rolled_back"
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
 
 

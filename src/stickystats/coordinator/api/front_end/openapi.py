@@ -30,7 +30,8 @@ _ERROR_DESCRIPTIONS = {
     403: "`forbidden`",
     404: "`not_found`",
     409: "Refused, and nothing is charged: `budget_exceeded`, `quota_exceeded`, `data_drift`, "
-    "`snapshot_retired`, `site_policy`, `roster_changed` or `idempotency_conflict`",
+    "`snapshot_retired`, `site_policy`, `roster_changed`, `rolled_back` or "
+    "`idempotency_conflict`",
     413: "`too_large`",
     429: "`rate_limited`",
     500: "`internal_error`",
