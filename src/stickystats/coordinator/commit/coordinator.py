@@ -401,6 +401,8 @@ class Coordinator:
             if link.name in self._event_waiters:  # The page's position would cover that event.
                 return self._event_waiters[link.name].append(answer_query)
             self._history_query_counts[link.name] -= 1
+            if self.driver is not None and query.section == "open":
+                self.driver.discard_votes(link)
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
                 page = read_history(self.machine, link.name, position, query, self.driver)

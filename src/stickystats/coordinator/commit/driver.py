@@ -140,6 +140,17 @@ class Driver:
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
 
+    def discard_votes(self, link: Link) -> None:
+        """Decide no attempt on a vote that the site may have lost, but repeat its prepare.
+
+        So a restore needs to reserve nothing for an undecided attempt.
+        """
+        for attempt in self._active.values():
+            call_round = self.caller.rounds.get(attempt.call_id)
+            is_voting = attempt.phase == "preparing" and not attempt.request.is_decided
+            if is_voting and call_round is not None and link in call_round.links:
+                attempt.postponing_sites = tuple({*attempt.postponing_sites, link.name})
+
     def on_votes_recorded(self, call_id: bytes) -> None:
         self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
 
@@ -220,9 +231,6 @@ class Driver:
         if attempt and self.is_aborted(request) and is_answered and not attempt.in_doubt_sites:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
-        is_vote_counted = is_answered and call_round is not None
-        if attempt and attempt.phase == "preparing" and is_vote_counted and not attempt.refusals:
-            return True  # The other sites can still commit on the strength of this site's vote.
         is_recording = attempt is not None and attempt.phase == "recording"
         return is_recording or self._state.may_have_sent_commit(request)
 
