@@ -1,23 +1,17 @@
 """Analysts: they use a coordinator replica as the HTTP API does, and check what they get."""
 
-from collections import defaultdict
 from dataclasses import dataclass, replace
 from decimal import Decimal
 
-from stickystats.coordinator.commit.attempts import combine_refusals
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.legacy.admission import UNRECOVERED_CHARGES_DETAIL
-from stickystats.coordinator.state.legacy.rollback import INVALIDATED_REQUEST_MESSAGE
-from stickystats.coordinator.state.legacy.supersession import UNRESOLVABLE_REFUSAL
 from stickystats.coordinator.state.model import Request
-from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
-from stickystats.site.commit.planning import ENDED_REQUEST_REFUSAL
-from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
-from tests.simulation.api import COLD_START_REFUSAL, INVALID_REQUEST, submit_body
+from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
+from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
     POOLED_QUERIES,
+    QUERIES,
     WARD_QUERIES,
     WORKLOAD_QUERIES,
     create_admit_command,
@@ -26,13 +20,12 @@ from tests.simulation.fixtures import (
 )
 from tests.simulation.lost_time import may_lost_time_refuse
 from tests.simulation.model import is_allowed
-from tests.simulation.request_lifetimes import get_request_key
+from tests.simulation.quota_model import get_quota_bounds
 from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
 
 ANALYST_NAMES = ("ana", "ben", "cho")
-LOST_CHARGE_DETAILS = (UNRECOVERED_CHARGES_DETAIL, PERSONAL_DETAIL)  # The latter hides the cause.
-CLOSED_NUMBERS_DETAIL = combine_refusals({}).detail
+WITHDRAWAL_CODES = ("roster_changed", "unavailable")
 
 
 @dataclass(eq=False)
@@ -45,10 +38,11 @@ class Submission:
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
     release_id: bytes | None = None  # Set once the analyst has the document.
     refusal: object = None
+    is_admitted: bool = False
 
 
 def get_requested_definitions(attempt):
-    return get_request_key(attempt.call.definitions)
+    return tuple(QUERIES[definition].first_definition for definition in attempt.call.definitions)
 
 
 class Analysts:
@@ -61,8 +55,6 @@ class Analysts:
         self._submissions = []
         self._ids_by_key = {}
         self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
-        self._justified_no_vote_times_ms = defaultdict(dict)  # By attempt number and site.
-        self._model.on_no_vote = self._record_no_vote
 
     def run_workload(self):
         world, profile, random = self._world, self._world.profile, self._random
@@ -77,10 +69,7 @@ class Analysts:
         analyst = random.choice(ANALYST_NAMES)
         profile, candidates = self._world.profile, self._queries
         if profile.pooled_rate and random.random() < profile.pooled_rate:
-            candidates, self._model.has_pooled_requests = (
-                POOLED_QUERIES[: profile.query_count],
-                True,
-            )
+            candidates = POOLED_QUERIES[: profile.query_count]
         queries = random.choices(candidates, k=random.choice([1, 1, 1, 2, 3]))
         key = f"{self._dataset.name}-{random.randrange(20)}" if random.random() < 0.25 else None
         pinned_id = None
@@ -112,12 +101,16 @@ class Analysts:
                 world.counters["request abandoned"] += 1
                 return submission
             yield 100
-        submission.refusal = outcome.refusal
-        if outcome.refusal is None:
+        submission.refusal, submission.is_admitted = outcome.refusal, outcome.refusal is None
+        if submission.is_admitted:
             known_replica = replica if self._random.random() < 0.8 else None
             yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
         if submission.refusal is not None:
             self._check_refusal(submission)
+            if submission.refusal.code in WITHDRAWAL_CODES and self._random.random() < 0.7:
+                world.counters["request sent again"] += 1
+                yield 100
+                return (yield from self.request_release(analyst, queries, pinned_id, key))
             return submission
         if self._may_be_lost(submission):
             return submission
@@ -138,7 +131,7 @@ class Analysts:
         """Retry a stale command as the API does, and a 503 as the client does."""
         command, queries = submission.command, submission.queries
         body = create_request_body(queries, command.network_snapshot_id, command.dataset)
-        # A simulated margin has the same cost on every roster, but is resolved again all the same.
+        # A simulated margin has the same cost on every roster.
         changes = {"has_margin": len(queries) == 2}
         if len(queries) < 3:  # Hidden from admission, so that the sites refuse a forbidden column.
             changes["columns"] = ()
@@ -151,9 +144,9 @@ class Analysts:
             yield 20
 
     def _is_transient(self, refusal):
-        if refusal.code == "unavailable" and "since the coordinator's rollback" in refusal.detail:
+        if refusal.code == "unavailable":  # The dataset is closed.
             return self._model.rollback_count > 0
-        return refusal.code == STALE_SCHEMA or refusal == COLD_START_REFUSAL
+        return refusal.code == STALE_SCHEMA
 
     def _fetch_release(self, submission, release_id, node, known_replica):
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
@@ -217,22 +210,11 @@ class Analysts:
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None:
-            # After a rollback, only a repeat of a saved or open release may have an old snapshot.
-            may_be_repeat = (
-                any(
-                    other is not submission
-                    and set(other.command.definitions) == set(command.definitions)
-                    for other in self._submissions
-                )
-                or get_requested_definitions(attempt) != command.definitions
-            )
             for name, snapshot in attempt.snapshots.items():
-                site = model.sites[name]
-                current = model.list_reported_values(site, site.snapshot, submission.started_ms)
-                if not (may_be_repeat or attempt.call.requires_charged_draws):
-                    current = site.snapshot.get_possible_values(
-                        submission.started_ms, "acknowledged_ms"
-                    )
+                site, start_ms = model.sites[name], submission.started_ms
+                current = site.snapshot.get_possible_values(start_ms, "acknowledged_ms")
+                if attempt.started_ms < model.rollback_ms:  # A repeat needs no site's report.
+                    current = model.list_reported_values(site, site.snapshot, start_ms)
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
 
@@ -290,6 +272,22 @@ class Analysts:
         return is_lost and all(item[2] != pinned_id for item in kept)
 
     def _pins_inactive_roster(self, command):
+        """An idempotency key also pins the snapshot, through a retryable error or a rollback."""
+        if (
+            command.idempotency_key
+            and len(self._model.active_rosters) > 1
+            and any(
+                (other.command.analyst, other.command.idempotency_key)
+                == (command.analyst, command.idempotency_key)
+                and (
+                    other.is_ambiguous
+                    or self._may_be_lost(other)
+                    or (other.refusal and other.refusal.code == "unavailable")
+                )
+                for other in self._submissions
+            )
+        ):
+            return True
         pinned = self._pinned_attempts.get(command.network_snapshot_id)
         return pinned is not None and pinned.roster != self._model.active_rosters[-1]
 
@@ -308,24 +306,9 @@ class Analysts:
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
         refusal = submission.refusal
         self._world.counters[f"refusal: {refusal.code}"] += 1
-        if self._has_refusal_cause(submission, refusal, refusal.sites):
-            return
-        lifetimes = self._world.coordinator.lifetimes.list_overlapping(submission)
-        is_invalidated = self._model.rollback_count and any(x.is_invalidated for x in lifetimes)
-        self._world.counters["provisional request refused"] += is_invalidated
-        if refusal.detail == INVALIDATED_REQUEST_MESSAGE:
-            has_cause = is_invalidated
-        elif refusal.detail == CLOSED_NUMBERS_DETAIL:
-            has_cause = any(self._count_closed_attempts(x) >= 0 for x in lifetimes)
-        elif ENDED_REQUEST_REFUSAL.detail in refusal.detail:
-            is_no_vote_lost = any(map(self._is_no_vote_lost, lifetimes))
-            self._world.counters["no vote lost"] += is_no_vote_lost
-            has_cause = is_no_vote_lost or any(map(self._count_closed_attempts, lifetimes))
-            has_cause |= is_invalidated
-            # A lost drop has moved every open request, so its outcome is lost too.
-            has_cause |= self._model.has_lost_roster and any(x.predates_rollback for x in lifetimes)
-        else:
-            has_cause = False
+        if refusal.code in WITHDRAWAL_CODES and submission.is_admitted:
+            return  # The model has checked its log entry.
+        has_cause = self._has_refusal_cause(submission, refusal, refusal.sites)
         require(has_cause, f"P4: a request was refused without cause: {refusal}")
 
     def _list_submissions(self, definitions):
@@ -344,25 +327,16 @@ class Analysts:
             case "budget_exceeded":
                 first = replace(submission, started_ms=start_ms)
                 has_cause = any(self._is_over_budget(site, first) for site in sites)
-            case "quota_exceeded" if refusal.detail.endswith(LOST_CHARGE_DETAILS):
-                self._world.counters["quota withheld for lost charges"] += (
-                    refusal.detail != PERSONAL_DETAIL
-                )
-                has_cause = any(self._is_over_quota(x, self._get_lost_cost()) for x in equals)
             case "quota_exceeded":
                 has_cause = any(map(self._is_over_quota, equals))
             case "data_drift":
                 has_cause = any(self._has_drifted(site, equals[0]) for site in sites)
-            case "snapshot_retired" if refusal.detail == UNRESOLVABLE_REFUSAL.detail:
-                has_cause = any(map(self._may_lack_columns, equals))
             case "snapshot_retired":
                 has_cause = self._pins_inactive_roster(command) or any(
                     site.is_retired[name].latest
                     for site in sites
                     for name in self._list_usable_snapshots(site, equals)
                 )
-            case "site_policy" if self._uses_replaced_roster(refusal, command.definitions):
-                has_cause = True
             case "site_policy":
                 has_cause = (
                     (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
@@ -380,12 +354,6 @@ class Analysts:
                         for query in submission.queries
                     )
                 )
-            case "unavailable":  # The coordinator has lost a schema version.
-                has_cause = model.rollback_count and any(
-                    site.schema_versions[name] > model.restored_schema_version
-                    for site in sites
-                    for name in self._list_usable_snapshots(site, equals)
-                )
             case "not_found":
                 has_cause = self._pins_lost_snapshot(command)
             case code if code == INVALID_REQUEST:
@@ -401,68 +369,18 @@ class Analysts:
                 has_cause = False
         return has_cause
 
-    def _uses_replaced_roster(self, refusal, definitions):
-        """Sites refuse a roster whose replacement the coordinator has lost."""
-        return UNPINNED_ROSTER_REFUSAL.detail in refusal.detail and any(
-            attempt.roster.version < self._model.lost_roster_version
-            for attempt in self._model.attempts.values()
-            if get_requested_definitions(attempt) == definitions
-        )
-
-    def _record_no_vote(self, site_name, attempt, refusal):
-        equals = self._list_submissions(get_requested_definitions(attempt))
-        if equals and self._has_refusal_cause(equals[0], refusal, [site_name]):
-            times_ms = self._justified_no_vote_times_ms[attempt.call.attempt]
-            times_ms[site_name] = self._world.scheduler.now_ms
-
-    def _is_no_vote_lost(self, lifetime):
-        """Return whether a site voted no on the request's last readmitted attempt, with a cause,
-        and between its backup and its rollback.
-        """
-        model, numbers = self._model, lifetime.readmitted_numbers
-        times_ms = self._justified_no_vote_times_ms[max(numbers)] if numbers else {}
-        return any(
-            model.sites[name].backup_ms <= time_ms <= model.sites[name].rollback_ms
-            for name, time_ms in times_ms.items()
-        )
-
-    def _count_closed_attempts(self, lifetime):
-        """Count the request's attempts that a conflicting call or a lost entry closed at a site."""
-        model = self._model
-        return sum(
-            any(
-                number in model.conflicted_numbers or self._is_ending_lost(number)
-                for number in (readmitted, *model.attempts[readmitted].call.supersedes)
-            )
-            for readmitted in lifetime.readmitted_numbers
-        )
-
-    def _is_ending_lost(self, number):
-        """Return whether an entry that the coordinator lost had refused or superseded the attempt.
-
-        A later leader cannot tell that from a new attempt with a number below a lost one.
-        """
-        model, attempt = self._model, self._model.attempts.get(number)
-        if number in model.lost_closed_numbers:
-            # A lost release is published again, unless a drop has moved it to other draws.
-            is_published = any(item is attempt for item, *_ in model.lost_releases.values())
-            return not is_published or bool(model._get_dropped_sites(attempt.roster))
-        old_numbers = {n for n, x in model.attempts.items() if x.started_ms < model.rollback_ms}
-        is_new = model.rollback_count > 0 and number not in old_numbers
-        return is_new and number < max(old_numbers, default=0)
-
     def _may_restore_refuse(self, site_name, refusal, submission):
         """Return whether a value that a rollback or its restore reinstated causes `refusal`."""
         site, start_ms = self._model.sites[site_name], submission.started_ms
         match refusal.code:
             case "budget_exceeded":
-                totals = site.list_merged_values(site.total, start_ms)
+                totals = site.list_reverted_values(site.total, start_ms)
                 return any(self._exceeds_total(site, submission, total) for total in totals)
             case "site_policy":
                 group, dataset = self._world.sites[site_name], submission.command.dataset
                 if may_lost_time_refuse(group, dataset, refusal, submission):
                     return True
-                pooled_values = site.list_merged_values(site.pooled, start_ms)
+                pooled_values = site.list_reverted_values(site.pooled, start_ms)
                 # A restore disallows pooled output unless both copies have the same setting.
                 if submission.queries[0].statistic.pooled and any(
                     value != site.pooled.latest for value in pooled_values
@@ -471,12 +389,12 @@ class Analysts:
                 return any(
                     not is_allowed(policy, query, site.unit)
                     or self._is_over_period_cap(site_name, policy, submission)
-                    for policy in site.list_merged_values(site.policy, start_ms)
+                    for policy in site.list_reverted_values(site.policy, start_ms)
                     for query in submission.queries
                 )
             case "data_drift":
                 if any(change.may_be_lost for change in site.snapshot.changes) and (
-                    True in site.list_merged_values(site.is_drifted, start_ms)
+                    True in site.list_backup_values(site.is_drifted, start_ms)
                 ):
                     return True  # The backup's snapshot had drifted, and is current again.
                 return SOURCES_LOST_REFUSAL.detail in refusal.detail and site.may_lack_sources(
@@ -502,22 +420,10 @@ class Analysts:
 
     def _is_over_budget(self, site, submission):
         totals = self._model.list_reported_values(site, site.total, submission.started_ms)
-        if len(totals) == 1 and not self._has_lost_draws(site):
+        if len(totals) == 1:
             return self._exceeds_total(site, submission, totals[0])
-        # With an outdated total or account, admission does not wait for reservations.
+        # With an outdated total, admission does not wait for reservations.
         return self._exceeds_total(site, submission, min(totals), site.voted_draws)
-
-    def _has_lost_draws(self, site):
-        """Return whether the coordinator has lost a charge or a reservation of `site`."""
-        model = self._model
-        name = next(key for key, item in model.sites.items() if item is site)
-        return model.rollback_count and any(
-            attempt.started_ms < model.rollback_ms
-            and name in attempt.snapshots
-            and attempt.get_draws(name) - site.recorded_draws
-            and (number in model.lost_closed_numbers or number not in model.closed_numbers)
-            for number, attempt in model.attempts.items()
-        )
 
     def _exceeds_total(self, site, submission, total, reserved_draws=frozenset()):
         charged = site.sent_draws | site.recorded_draws | reserved_draws
@@ -529,24 +435,12 @@ class Analysts:
             for change in site.snapshot.changes
         )
 
-    def _get_lost_cost(self):
-        """Return the most that one site can have charged beyond the coordinator's backup."""
-        model = self._model
-        if not model.rollback_count:
-            return 0
-        costs = []
-        for name, site in model.sites.items():
-            attempts = [x for x in model.attempts.values() if x.started_ms < model.rollback_ms]
-            draws = set().union(*(x.get_draws(name) for x in attempts if name in x.snapshots))
-            costs.append(site.get_cost(draws - site.recorded_draws_at_backup))
-        return max(costs)
-
-    def _is_over_quota(self, submission, lost_cost=0):
+    def _is_over_quota(self, submission):
         model, analyst = self._model, submission.command.analyst
         queries = {query.definition: query for query in submission.queries}.values()
         cost = sum(query.get_cost(model.unit) for query in queries)
         quota = model.quotas.get(analyst)
-        return quota is not None and model.quota_charges[analyst] + lost_cost + cost > quota
+        return quota is not None and get_quota_bounds(model, analyst)[1] + cost > quota
 
     def check_releases_were_requested(self):
         """A duplicated admission would charge for a release that no analyst waits for."""
@@ -561,7 +455,7 @@ class Analysts:
                 release_id in received_ids or get_requested_definitions(attempt) in ambiguous
             )
             # After conflicting calls, every site can have committed some attempt of a refused one.
-            is_requested |= release_id in self._model.recovered_ids and (
+            is_requested |= bool(self._model.rollback_count) and (
                 attempt.call.attempt in self._model.conflicted_numbers
             )
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

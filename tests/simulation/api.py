@@ -6,18 +6,15 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Caller
-from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.identity import get_release_id, get_statistic_id
 from tests.simulation.scheduler import run_coroutine
 
 INVALID_REQUEST = "invalid_request"
-COLD_START_REFUSAL = Refusal("unavailable", COLD_START_MESSAGE)
 
 
 @lru_cache(maxsize=32_768)
@@ -29,21 +26,6 @@ async def _run_job(analyst, size_bytes, job, **options):
     return _call_cached(job.func, *job.args) if job.func is canonicalize_body else job()
 
 
-def _apply_cold_start(machine, command):
-    """Return `command` as the release handler submits it, or raise `Refused` for its 503."""
-    if machine.state.outdated_sites:
-        statistic_ids = list(map(get_statistic_id, command.definitions))
-        release_id = get_release_id(machine.admission.resolve_network(command), statistic_ids)
-        if not machine.admission.is_admitted(release_id):
-            machine.registry.check_dataset_is_open(command.dataset)
-    if machine.state.cold_start is None:
-        return command
-    # Simulated analysts send no token. A suspended one cannot be replaced during a cold start.
-    if machine.state.analysts[command.analyst].is_token_suspended:
-        raise Refused(COLD_START_REFUSAL.code, COLD_START_REFUSAL.detail)
-    return replace(command, is_provisional=True)
-
-
 def submit_body(node, analyst, body, key, **changes):
     """Return a future for the `Outcome`, as `Node.request` does. `changes` alter the command."""
 
@@ -53,7 +35,6 @@ def submit_body(node, analyst, body, key, **changes):
         try:
             caller = Caller(analyst, False, None)
             command, _ = run_coroutine(parser.build_command(caller, request, key))
-            command = _apply_cold_start(coordinator.machine, command)
         except Refused as error:
             refusal = error.refusal
         except InvalidRequest as error:

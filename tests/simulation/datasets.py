@@ -1,22 +1,22 @@
 """One dataset of a run: its model and actors, the probe of its budgets, and its audit."""
 
-from decimal import Decimal
-
 from stickystats.coordinator.state.admission import STALE_SCHEMA
-from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit
-from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.document import expand_document
 from stickystats.query.form_version import get_form_version
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
-from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGES, PROBE_QUERIES
+from tests.simulation.fixtures import (
+    ADMINISTRATOR,
+    DATASET,
+    LINEAGES,
+    PROBE_QUERIES,
+    convert_amount,
+)
+from tests.simulation.quota_model import get_quota_bounds
 from tests.simulation.scheduler import require, wait_until
 from tests.simulation.stewards import Steward
-
-
-def convert_amount(amount):
-    return Decimal(format_amount(amount))
 
 
 class CompetingCharges:
@@ -143,24 +143,18 @@ class DatasetRun:
         for name, analyst in state.analysts.items():
             account = analyst.accounts.get(self.name)
             charged = convert_amount(account.charged if account else 0)
-            expected = self.model.quota_charges[name]
-            require(charged == expected, f"P4: {name} was charged {charged}, expected {expected}")
-            if (quota := self.model.quotas.get(name)) is not None:
-                # Open; see journal/bug-quota-exceeded-after-rollback.md.
-                limit = quota + self.model.deferred_quota_charges[name]
-                require(charged <= limit, f"P4: {name} ends with {charged} of the quota {quota}")
+            lower, upper = get_quota_bounds(self.model, name)
+            is_expected = lower <= charged <= upper
+            require(is_expected, f"P4: {name} was charged {charged}, expected {lower} to {upper}")
 
     def _check_releases_were_recovered(self):
         machine = self._world.coordinator.get_leader().application.machine
         for release_id, (attempt, document, _) in self.model.lost_releases.items():
             release = machine.get_release(release_id)
-            # These rest on one site's word, so they need a restore or an override.
-            needs_operator = len(attempt.snapshots) == 1 or isinstance(release, Redirect)
-            if needs_operator and machine.state.rollback is None:
-                continue
-            # A cheating coordinator has told a site that this commit has no release.
-            is_withheld = attempt.call.attempt in self.model.conflicted_numbers
-            if is_withheld and not isinstance(release, Saved):
+            self._check_lost_charges(attempt)
+            has_lost_draws = any(self.model.may_have_lost(x, attempt) for x in attempt.snapshots)
+            if has_lost_draws and not isinstance(release, Saved):
+                self._world.counters["release lost by both sides"] += 1
                 continue
             require(
                 isinstance(release, Saved),
@@ -170,6 +164,16 @@ class DatasetRun:
                 document
             )
             require(is_equal, "P2: a recovered release has other bytes")
+
+    def _check_lost_charges(self, attempt):
+        """If any site kept a lost release, each other one has its charge or asks its steward."""
+        if all(self.model.may_have_lost(name, attempt) for name in attempt.snapshots):
+            return
+        for name in attempt.snapshots:
+            site = self.model.sites[name]
+            excused_draws = site.unrecoverable_draws if site.account_count else set()
+            is_charged = attempt.get_draws(name) <= site.recorded_draws | excused_draws
+            require(is_charged, f"P4: {name} can spend the charge of a lost release again")
 
     def _get_draw_ids(self, draws):
         lineage = LINEAGES[self.name]

@@ -247,22 +247,21 @@ class Faults:
         group.history.roll_back(backup.applied_index, backup.unapplied_commits)
         group.roll_back_models(backup.saved_models)
         self._count_double_rollbacks(group)
-        dead_nodes = []
-        if world.profile.overrides_quorum and not self._get_damaged_nodes(group):
-            dead_nodes = random.sample(group.nodes, len(group.nodes) // 2)
+        is_override = world.profile.overrides_quorum and not self._get_damaged_nodes(group)
+        dead_nodes = random.sample(group.nodes, len(group.nodes) // 2) if is_override else []
         self._damaged_nodes = [node for node in self._damaged_nodes if node.group is not group]
         self._damaged_nodes += dead_nodes
         for node, files in zip(group.nodes, backup.files, strict=True):
             self._backups.pop(node, None)
             node.is_held_down = node in dead_nodes
             if not node.is_held_down:
-                node.overrides_quorum = bool(dead_nodes)
+                node.overrides_quorum = is_override
                 node.disk.restore(files)
                 node.disk.lose_power()
         yield self._draw_duration_ms()
         if not group.is_offline:
             group.start()
-        if dead_nodes:
+        if is_override:
             yield from self._return_after_override(group, dead_nodes)
 
     def _count_double_rollbacks(self, group):

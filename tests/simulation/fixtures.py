@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands as coordinator_commands
-from stickystats.privacy.amounts import format_cost, parse_cost
+from stickystats.privacy.amounts import format_amount, format_cost, parse_cost
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol.keys import get_member
 from stickystats.protocol.masks import Masker
@@ -190,6 +190,10 @@ get_site_keys = cache(create_site_keys)
 @cache
 def get_site_member(name):
     return get_member(name, get_site_keys(name))
+
+
+def convert_amount(amount):
+    return Decimal(format_amount(amount))
 
 
 def get_fingerprint(site, snapshot):

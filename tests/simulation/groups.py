@@ -1,26 +1,24 @@
 """The production applications on simulated hosts, with the services that surround them."""
 
-from copy import deepcopy
 from random import Random
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.archive import RefusedRelease
-from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
-from stickystats.query.identity import get_release_id, get_statistic_id
+from stickystats.query.pooled import read_mechanism
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
+from stickystats.site.state import commands as site_commands
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
-from tests.simulation.fixtures import Table, get_draw, get_site_keys
+from tests.simulation.fixtures import Table, get_site_keys
+from tests.simulation.forgeries import forge_status
 from tests.simulation.hosts import Group
+from tests.simulation.log_observer import LogObserver
 from tests.simulation.replay import serve_reads
-from tests.simulation.request_lifetimes import RequestLifetimes
 from tests.simulation.scheduler import require
 from tests.simulation.site_services import SiteServices
 
@@ -46,6 +44,7 @@ class SiteGroup(Group):
         self.services = {}  # By node: those of its latest boot.
         self.store_holders = {}  # By store key: the nodes that have an intact copy.
         self.is_added = not genesis
+        self.highest_epoch = 0  # That it has logged, even if a rollback has lost the entry.
 
     def save_models(self):
         return self.world.scheduler.now_ms
@@ -53,7 +52,7 @@ class SiteGroup(Group):
     def roll_back_models(self, backup_ms):
         self.world.counters["site rolled back"] += 1
         for model in self.world.models.values():
-            model.sites[self.name].record_rollback(backup_ms)
+            model.roll_back_site(self.name, backup_ms)
 
     def create_application(self, node, handle):
         world = self.world
@@ -94,8 +93,21 @@ class SiteGroup(Group):
         true_values = Table(job.fingerprint, job.entry.snapshot).evaluate(job.statistics)
         return compute_noisy_values(true_values, job, self._keys.noise_key)
 
+    def inspect_command(self, application, command):
+        if not (position := application.machine.state.log_position) or not position.epoch:
+            return
+        self.highest_epoch = max(self.highest_epoch, position.epoch)
+        entry = site_commands.decode_entry(command)
+        call_position = isinstance(entry, site_commands.AttemptBatch) and entry.log_position
+        if call_position and call_position.epoch < position.epoch:
+            is_ignored = not self.history.entries[-1].writes
+            require(is_ignored, f"P8: {self.name} obeyed a call of epoch {call_position.epoch}")
+
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world
+        if isinstance(message, messages.Status) and message.log_position and self._draw_forgery():
+            forged = messages.encode(forge_status(world, message))
+            world.network.send(node, world.network.nodes[peer.replica], forged)
         if not isinstance(message, messages.Reply):
             return
         body, answer = world.call_bodies[message.call_id], message.answer
@@ -113,6 +125,10 @@ class SiteGroup(Group):
         if isinstance(answer, messages.Committed) and answer.sealed:
             world.models[body.dataset].check_sealed_reply(self.name, body, answer.sealed)
 
+    def _draw_forgery(self):
+        world = self.world
+        return self is world.groups[1] and world.random.random() < world.profile.forgery_rate
+
     def _send_conflicting_calls(self, node, peer, dataset, attempt):
         """Act as a cheating coordinator that asks for both the values and the refund."""
         world = self.world
@@ -126,7 +142,6 @@ class SiteGroup(Group):
 
 
 class ObservedCoordinator(Coordinator):
-    models = None
     serves_reads = False
 
     def apply(self, command):
@@ -134,24 +149,25 @@ class ObservedCoordinator(Coordinator):
         if self.serves_reads:
             serve_reads(self.machine)
 
-    def _check_site(self, link, status, size_bytes):
-        """A cheating coordinator knows that no log entry precedes its own conflicting commits."""
-        numbers = set().union(*(model.conflicted_numbers for model in self.models.values()))
-        committed = tuple(number for number in status.committed_attempts if number not in numbers)
-        return super()._check_site(link, replace(status, committed_attempts=committed), size_bytes)
+    def receive(self, peer, payload):
+        if not are_sites_suspended(self.machine.state):  # The transport rejects their certificates.
+            super().receive(peer, payload)
 
-    def on_closed(self, request):
-        super().on_closed(request)
-        if isinstance(self.machine.archive.get_release(request.release_id), RefusedRelease):
-            self.models[request.dataset].refused_ids.add(request.release_id)
+    def _propose(self, entry):
+        for release_id, *_ in entry.votes if isinstance(entry, commands.RecordVotes) else ():
+            request = self.machine.state.requests[release_id]
+            if read_mechanism(request.definitions[0]) and not request.is_decided:
+                sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
+                is_up = all(map(self.is_site_up, sites))
+                require(is_up, "P4: a pooled attempt was decided while a member was down")
+        super()._propose(entry)
 
 
 class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
-        self._document_parts = {}
-        self._charge_reports = set()
-        self.lifetimes = RequestLifetimes(world.scheduler, world.counters)
+        self._observer = LogObserver(world, self.history)
+        self.latest_decisions = []  # Of the latest commit call.
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -164,7 +180,7 @@ class CoordinatorGroup(Group):
         coordinator = ObservedCoordinator(
             handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
         )
-        coordinator.models, coordinator.serves_reads = world.models, node is self.nodes[0]
+        coordinator.serves_reads = node is self.nodes[0]
         return coordinator
 
     def _run_assembly(self, node, job):
@@ -188,101 +204,21 @@ class CoordinatorGroup(Group):
         body = messages.decode_body(message.body)
         is_unique = world.call_bodies.setdefault(message.call_id, body) == body
         require(is_unique, "P2: one call id names two calls")
+        if isinstance(body, messages.Commit):
+            self.latest_decisions = list(body.decisions.values())
         for call in split_call(body):
             if isinstance(call, Prepare):
                 world.attempt_datasets[call.attempt] = call.dataset
             world.models[call.dataset].check_call(peer.group, call)
 
     def save_models(self):
-        saved_models = {name: model.save_log_state() for name, model in self.world.models.items()}
-        return saved_models, deepcopy(self.lifetimes.open_lifetimes)
+        return {name: model.save_log_state() for name, model in self.world.models.items()}
 
-    def roll_back_models(self, backup):
-        saved_models, open_lifetimes = backup
-        self.lifetimes.roll_back(deepcopy(open_lifetimes))
+    def roll_back_models(self, saved_models):
+        self._observer.load_history()
         self.world.counters["coordinator rolled back"] += 1
         for name, model in self.world.models.items():
             model.roll_back_log_state(*saved_models[name])
 
     def inspect_command(self, application, command):
-        entry, world, machine = commands.decode_entry(command), self.world, application.machine
-        for model in world.models.values():
-            model.last_attempt = machine.state.last_attempt
-        # First, because a reader may already have the document, and a damaged roster would raise.
-        outcomes = entry.entries if isinstance(entry, commands.CloseBatch) else [entry]
-        for item in outcomes:
-            if isinstance(item, commands.Publish):
-                parts = [*(self._document_parts[key] for key in item.part_keys), item.document]
-                self._get_model(item).check_publish(
-                    item.attempt, b"".join(parts), machine.state.rollback_id
-                )
-            elif isinstance(item, commands.Refuse):
-                if is_readmitted := isinstance(item, commands.Readmit):
-                    world.counters["request admitted again"] += 1
-                    self.lifetimes.record_readmission(item)
-                self._get_model(item).check_refuse(item.attempt, item.charged_sites, is_readmitted)
-        self.lifetimes.inspect_entry(entry, machine.state, world.models)
-        for name, dataset in machine.state.datasets.items():
-            world.models[name].schema_version = len(dataset.schemas)
-            for roster_id in dataset.list_proposed_roster_ids():
-                world.models[name].add_roster(machine.archive.get_roster(roster_id))
-            world.models[name].record_active_roster(machine.archive.get_roster(dataset.roster_id))
-        world.counters["request waiting"] += any(
-            not request.attempt for request in machine.state.requests.values()
-        )
-        world.counters["request withdrawn"] += any(
-            request.withdrawal for request in machine.state.requests.values()
-        )
-        if isinstance(entry, commands.StartIncarnation):
-            world.counters["attempt numbers skipped"] += bool(entry.highest_attempt)
-        elif isinstance(entry, commands.SaveDocumentPart):
-            self.world.counters["document part"] += 1
-            self._document_parts[entry.key] = entry.content
-        elif isinstance(entry, commands.SettleAttempts):
-            self._record_settlement(machine.state, machine.archive, entry)
-        elif isinstance(getattr(entry, "command", None), commands.RecoverReleases):
-            self._record_recovery(machine, entry.command)
-        elif isinstance(getattr(entry, "command", None), commands.RecordSiteCharges):
-            report = entry.command
-            analyst = report.origin.analyst if report.origin else ""
-            world.models[report.dataset].check_reported_commits(
-                analyst, report.site, report.snapshot, report.definitions
-            )
-            # A steward whose reply was lost sends the identical report again.
-            world.counters["charge repaired"] += report not in self._charge_reports
-            self._charge_reports.add(report)
-        for model in world.models.values():
-            if model.on_entry:
-                model.on_entry(entry, machine.state)
-
-    def _get_model(self, entry):
-        return self.world.models[self.world.attempt_datasets[entry.attempt]]
-
-    def _record_recovery(self, machine, command):
-        for release in command.releases:
-            network_id = release.network_snapshot_id
-            model = self.world.models[machine.archive.get_network(network_id).record.dataset]
-            release_id = get_release_id(
-                network_id, list(map(get_statistic_id, release.definitions))
-            )
-            if release_id not in model.releases and release_id not in machine.state.requests:
-                payers = (release.analyst, release.earlier_payers)
-                model.check_recovery(release_id, release.document, *payers, release.attempt)
-
-    def _record_settlement(self, state, archive, entry):
-        for number, is_charged in entry.outcomes.items():
-            attempt = archive.get_unsettled_attempt(number)
-            network = archive.get_network(attempt.network_snapshot_id)
-            snapshot = network.snapshots_by_site[entry.site]
-            model = self.world.models[network.record.dataset]
-            roster = archive.get_roster(network.record.roster_id)
-            draws = {get_draw(snapshot, definition) for definition in attempt.definitions}
-            model.check_settlement(entry.site, number, roster, draws, is_charged)
-            if is_charged:
-                # `check_recovery` independently requires every quota charge that was lost.
-                if payer := state.sites[entry.site].unsettled_payers.get(number, attempt.payer):
-                    model.charge_settled_draws(payer, entry.site, draws)
-                elif may_have_lost_quota_charge(state, number):
-                    model.sites[entry.site].record_unpublished_charges(draws, model.last_attempt)
-                model.sites[entry.site].recorded_draws |= draws
-                self.world.counters["charge of a dropped site settled"] += 1
+        self._observer.inspect_entry(commands.decode_entry(command), application.machine.state)

@@ -112,8 +112,7 @@ class Node:
                 random=Random(world.random.random()),
                 now_ms=self.get_monotonic_ms(),
                 overrides_quorum=self.overrides_quorum,
-                unix_time_us=int(1000 * (EPOCH_MS + self._scheduler.now_ms))
-                * (group.rollback_count > 1),
+                unix_time_us=int(1000 * (EPOCH_MS + self._scheduler.now_ms)),
                 read_sensors=lambda: Readings(self.cpu_load),
             )
         except DamagedState as error:  # The application reads records while it loads its state.
@@ -164,12 +163,17 @@ class Node:
         self.call_later(NOTIFICATION_DELAY_MS, function, argument, is_connected)
 
     def receive(self, sender, rollback_count, payload):
-        # No message survives the restore of every disk of the group that sent it.
-        if (replica := self.replica) and rollback_count == sender.group.rollback_count:
-            if sender.group is self.group:
+        if (replica := self.replica) is None:
+            return
+        # Only a call to a site can outlive the restore of every disk of the group that sent it.
+        is_current = rollback_count == sender.group.rollback_count
+        if sender.group is self.group:
+            if is_current:
                 self.call(replica.receive, sender.name, payload)
-            else:
-                self.call(replica.receive_from_peer, sender.peer, payload)
+        elif is_current or sender.group.name == COORDINATOR_GROUP:
+            if not is_current:
+                self._world.counters["message of a lost log delivered"] += 1
+            self.call(replica.receive_from_peer, sender.peer, payload)
 
     def request(self, function):
         """Call `function(application, resolve)`. The future yields `None` if the process dies."""

@@ -1,20 +1,29 @@
 """When a site may ask its steward to account for lost time."""
 
+from itertools import pairwise
+
 from stickystats.protocol.state_format import decode_state
-from stickystats.site.state.commands import CheckCoordinator, RecordColdStart, decode_entry
+from stickystats.site.state.commands import (
+    CheckCoordinator,
+    RecordColdStart,
+    RecordRestore,
+    decode_entry,
+)
 from stickystats.site.state.model import SiteState
 from stickystats.site.state.policy import UNACCOUNTED_TIME_REFUSAL
 
 
 def count_permitted_accounts(group):
-    """Permit one per rollback of the coordinator that `group` learned of during a cold start."""
-    account_count, is_cold_start, rollback_id = 0, False, b""
-    payloads = (item.entry.payload for item in group.history.entries)
-    for entry in (decode_entry(payload) for payload in payloads if isinstance(payload, bytes)):
-        is_cold_start |= isinstance(entry, RecordColdStart)
+    """Permit one per rollback of the coordinator that `group` learned of while unchecked."""
+    account_count, is_unchecked, rollback_id = 0, False, b""
+    for previous, item in pairwise(group.history.entries):
+        entry = isinstance(item.entry.payload, bytes) and decode_entry(item.entry.payload)
+        is_unchecked |= isinstance(entry, RecordColdStart | RecordRestore)
         if isinstance(entry, CheckCoordinator):
-            account_count += is_cold_start and entry.rollback_id != rollback_id
-            is_cold_start, rollback_id = is_cold_start and not entry.is_final, entry.rollback_id
+            if entry.rollback_id != rollback_id:
+                needs_restore = decode_state(previous.state, SiteState).missing_position is not None
+                account_count += is_unchecked or needs_restore
+            is_unchecked, rollback_id = is_unchecked and not entry.is_final, entry.rollback_id
     return min(account_count, group.world.coordinator.rollback_count)
 
 

@@ -1,7 +1,14 @@
-"""The network's operator: changes of the first dataset's roster and schema."""
+"""The network's operator: changes of the first dataset's roster and schema, and confirmations."""
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.coordinator.state.commands import ConfirmSites, ExtendSchema, ProposeRoster
+from stickystats.coordinator.recovery.suspension import are_sites_suspended
+from stickystats.coordinator.state.commands import (
+    AbandonReleases,
+    ConfirmSites,
+    ExtendSchema,
+    ProposeRoster,
+)
+from stickystats.coordinator.state.overview import list_holding_releases
 from stickystats.query.schema import encode_schema
 from tests.simulation.scheduler import require, wait_until
 
@@ -45,11 +52,19 @@ class Operator:
     def _get_pending_command(self, machine):
         name = self._dataset.name
         dataset = machine.state.datasets[name]
+        if are_sites_suspended(machine.state):
+            return ConfirmSites(())
         if len(dataset.schemas) < self._schema_count:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
         if roster.site_names != self._members:
             return ProposeRoster(name, tuple(self._members))
+        if releases := list_holding_releases(machine, name):
+            self._world.counters["drop held"] += 1
+            has_offline_site = any(site.is_offline for site in self._world.sites.values())
+            if has_offline_site or self._world.profile.abandons_eagerly:
+                release_ids = tuple(bytes.fromhex(release.id) for release in releases)
+                return AbandonReleases(name, dataset.proposed_roster_id, release_ids)
         if dataset.proposed_roster_id and (cold_start := machine.state.cold_start):
             is_blocked = all(self._world.sites[it].is_offline for it in cold_start.unchecked_sites)
             return ConfirmSites(()) if is_blocked else None  # As the runbook says.
@@ -71,7 +86,10 @@ class Operator:
                 outcome = yield node.request(
                     lambda app, resolve, item=command: app.submit(item, resolve)
                 )
-                require(not (outcome and outcome.refusal), f"P8: {command} was refused: {outcome}")
+                is_refused = (
+                    outcome and outcome.refusal and not isinstance(command, AbandonReleases)
+                )
+                require(not is_refused, f"P8: {command} was refused: {outcome}")
 
     def is_idle(self):
         machine = self._world.coordinator.get_leader().application.machine

@@ -115,13 +115,6 @@ def count_postponed_vote_as_yes(self, call_id, site, votes, record=Driver._recor
     record(self, call_id, site, replace(votes, postponed=()))
 
 
-def settle_dropped_sites_only(
-    state, archive, request, sites, add=supersession.add_unsettled_attempt
-):
-    members = archive.get_roster(state.datasets[request.dataset].roster_id).site_names
-    add(state, archive, request, [site for site in sites if site not in members])
-
-
 def report_charges_of(analyst, create_reports=restore._create_reports):
     def create_wrong_reports(charges):
         return create_reports((draw, ReleaseOrigin(b"", analyst=analyst)) for draw, _ in charges)
@@ -231,9 +224,6 @@ PLANTED_BUGS = {
     "request_refused_after_rollback": PlantedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback
     ),
-    "provisional_request_started": PlantedBug(
-        "reboots", "P4: a provisional", admission, "confirm_requesters", lambda *arguments: True
-    ),
     # The API's parser.
     "restrictions_omitted": PlantedBug(
         "schemas", "P[34]", admission, "assign_restrictions", lambda *arguments: ()
@@ -279,12 +269,6 @@ PLANTED_BUGS = {
     ),
     "pooled_policy_not_checked": PlantedBug(
         "pooled_policies", "P8", site_ledger, "check_pooled_output", lambda *arguments: None
-    ),
-    "pooled_attempt_not_settled": PlantedBug(
-        "pooled_rosters", "P[48]", supersession, "add_unsettled_attempt", settle_dropped_sites_only
-    ),
-    "pooled_budget_freed_before_settlement": PlantedBug(
-        "pooled_drops", "P4", supersession, "update_settling_flag", lambda *arguments: None
     ),
     # Other mistakes.
     "old_disk_trusted": PlantedBug(

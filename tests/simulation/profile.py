@@ -26,6 +26,13 @@ FAULT_NAMES = (
     "roll_back_elected_leader",
 )
 ROLLBACK_TARGETS = ("site", "site", "coordinator")
+ROLLBACK_SEQUENCES = (
+    ("coordinator",),
+    ("coordinator", "site"),
+    ("coordinator", "site"),
+    ("coordinator", "coordinator"),
+    ("site", "site"),
+)
 STEWARD_ACTION_NAMES = (
     "rotate_snapshot",
     "retire_snapshot",
@@ -66,7 +73,9 @@ class Profile:
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
     reports_charges_first: bool = False  # As in a repair whose recovery has to wait for a member.
-    isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests are provisional.
+    isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
+    forgery_rate: float = 0  # The probability that the first site also sends a forged report.
+    abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
 
 
 def _draw_weighted_names(random, names):
@@ -135,6 +144,16 @@ def draw_profile(random, preset="swarm"):
         profile = replace(profile, **_POOLED)
     if preset == "swarm" and profile.burst_size > 1:
         profile = replace(profile, isolates_site_at_reboot=True)
+    if preset == "swarm" and profile.rollback_targets:
+        profile = replace(
+            profile,
+            rollback_targets=choice([profile.rollback_targets, choice(ROLLBACK_SEQUENCES)]),
+            roster_changes=choice([profile.roster_changes, tuple(roster_changes)]),
+        )
+    if preset == "swarm" or preset in DOUBLE_ROLLBACK_PRESETS:
+        profile = replace(
+            profile, forgery_rate=choice([0, 0, 0, 0.5]), abandons_eagerly=random.random() < 0.3
+        )
     return replace(profile, **PRESETS[preset])
 
 

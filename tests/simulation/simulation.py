@@ -14,10 +14,11 @@ from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SECOND_DATASET
 from tests.simulation.groups import CoordinatorGroup, SiteGroup
 from tests.simulation.hosts import Network
 from tests.simulation.membership import Operator
-from tests.simulation.model import Model, Setting, SiteModel
+from tests.simulation.model import Model
 from tests.simulation.profile import draw_profile
 from tests.simulation.replay import check_replay
 from tests.simulation.scheduler import Scheduler, require, wait_until
+from tests.simulation.site_model import Setting, SiteModel
 from tests.support.policies import create_policy_command
 
 RECOVERY_TIMEOUT_MS = 30_000
@@ -152,7 +153,7 @@ class Simulation:
                     self.start_work(steward.run_workload(), self.sites[name])
                 if needs_approvals or profile.rollback_targets:
                     scheduler.start_task(steward.maintain_site())
-        if needs_approvals:
+        if needs_approvals or profile.rollback_targets:
             scheduler.start_task(self._operator.maintain_network())
             self.start_work(self._operator.change_rosters())
         if profile.extends_schema:

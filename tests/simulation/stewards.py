@@ -16,9 +16,9 @@ from tests.simulation.fixtures import (
     create_publish_command,
 )
 from tests.simulation.lost_time import count_permitted_accounts, has_unaccounted_time
-from tests.simulation.model import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
+from tests.simulation.site_model import Change
 from tests.support.policies import create_policy_command
 
 POLL_INTERVAL_MS = 50

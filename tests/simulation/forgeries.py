@@ -1,0 +1,37 @@
+"""What a lying site can report without the coordinator's key."""
+
+from msgspec.structs import replace
+
+from stickystats.protocol import messages
+from tests.simulation.analysts import ANALYST_NAMES
+
+
+def forge_position(random, position):
+    """Return a position that would prove a rollback. It keeps the signature of `position`."""
+    changes = [
+        {"sequence": position.sequence + 1000},
+        {"epoch": position.epoch + 1, "sequence": position.sequence + 1000},
+        {"chain_hash": random.randbytes(messages.SHORT_DIGEST_BYTES)},
+    ]
+    return replace(position, **random.choice(changes))
+
+
+def forge_decision(world):
+    """Return a decision with no signature, a random one, or that of another attempt."""
+    random = world.random
+    signatures = [b"", random.randbytes(messages.SHORT_DIGEST_BYTES)]
+    decisions = [
+        messages.Decision(random.choice(ANALYST_NAMES), signature=signature)
+        for signature in signatures
+    ]
+    return random.choice([*decisions, *world.coordinator.latest_decisions])
+
+
+def forge_status(world, status):
+    """Claim a commit of every attempt if `status` has proofs, and otherwise a lost position."""
+    if status.commit_proofs is None:
+        world.counters["position forged"] += 1
+        return replace(status, log_position=forge_position(world.random, status.log_position))
+    world.counters["commit proof forged"] += 1
+    proofs = {number: forge_decision(world) for number in world.attempt_datasets}
+    return replace(status, commit_proofs=proofs | status.commit_proofs)
