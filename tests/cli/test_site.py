@@ -148,8 +148,8 @@ def test_drafted_inputs_serve_a_query_whose_result_is_profiled(tmp_path):
     rows = (f"{row // 2},{row},{'ICU' if row < 40 else 'ER'},e119\n" for row in range(100))
     source.write_text("patient_id,weight,ward,dx\n" + "".join(rows))
     sql_file.write_text(
-        "SELECT patient_id, max(weight) FILTER (ward = 'ER') AS weight, ward, list(dx) AS dx "
-        "FROM visits GROUP BY ALL"
+        "SELECT patient_id, max(weight) FILTER (ward = 'ER') AS weight, list(dx) AS dx, "
+        "if(ward = 'ICU', 'icu', 'er') AS ward FROM visits GROUP BY ALL"
     )
     inputs_file, schema_file = tmp_path / "inputs.toml", tmp_path / "schema.toml"
     inputs_file.write_text(run_command("schema", "draft", "--inputs", source).stdout)
@@ -158,7 +158,7 @@ def test_drafted_inputs_serve_a_query_whose_result_is_profiled(tmp_path):
     output = run_command("site", "validate", "--schema", schema_file, *arguments).stdout
     assert {" ".join(line.split()) for line in output.splitlines()} >= {
         "weight 20 (40.0%) 41 to 99",
-        "ward 0 (0.0%) ER (30), ICU (20)",
+        "ward 0 (0.0%) er (30), icu (20)",
         "dx 0 (0.0%) E11.9 (50)",
         "Valid: 50 rows.",
     }

@@ -35,8 +35,7 @@ def count_values(directory, draft):
         (["Yes", "N", "NULL"], "boolean", 2),
         (["F", "F"], "category", 2),
         (["Female", "female", "Male", "unknown", "None", "\\N"], "category", 5),
-        (["1", "2", "3+"], "category", 3),
-        (["13/01/2024", "01/02/1901", "0000-00-00", "infinity"], "date", 2),
+        (["13/01/2024", "01/02/1901", "0000-00-00", "unknown"], "date", 2),
         (["15-MAR-24", "24-MAR-85"], "date", 2),
         (["2024-01-31 00:00:00.000"], "date", 1),
         (["2024-01-31 08:30", "2024-02-01"], "timestamp", 2),
@@ -57,18 +56,44 @@ def test_clean_column_loads_under_its_draft(tmp_path, values, expected_type, exp
 
 @pytest.mark.parametrize(
     ("values", "sentinel"),
-    [(NUMBERS, "999"), (NUMBERS, "-99"), (DATES, "9999-12-31"), (DATES, "1900-01-01 00:00:00")],
+    [
+        (NUMBERS, "999"),
+        ([*NUMBERS, "49"], "99"),
+        (NUMBERS, "-99"),
+        (DATES, "9999-12-31"),
+        ([*DATES, "1908-01-31"], "1900-01-01 00:00:00"),
+    ],
 )
-def test_sentinel_is_declared_null_with_a_warning(tmp_path, values, sentinel):
-    draft, _ = draft_files(tmp_path, create_files([*values, sentinel]))
-    (warning,) = draft.warnings
-    assert warning.startswith("t.v: ") and sentinel in warning
+def test_sentinel_stops_the_load_until_it_is_declared(tmp_path, values, sentinel):
+    files = create_files([*values, sentinel])
+    draft, _ = draft_files(tmp_path, files)
+    assert f'# Declare null = ["{sentinel}"]' in draft.text
+    with pytest.raises(LoadError, match="is outside the declared range"):
+        count_values(tmp_path, draft)
+    draft, _ = draft_files(tmp_path, files, null_tokens=(f"v={sentinel}",))
     assert count_values(tmp_path, draft) == len(values)
 
 
 @pytest.mark.parametrize(
+    ("values", "expected_warning"),
+    [(["9.5", "10.2", "growth"], "both words and numbers"), ([*NUMBERS, "888"], "value 888")],
+)
+def test_doubtful_column_loads_with_a_warning(tmp_path, values, expected_warning):
+    draft, _ = draft_files(tmp_path, create_files(values))
+    (warning,) = draft.warnings
+    assert warning.startswith("t.v: ") and expected_warning in warning
+    assert count_values(tmp_path, draft) == len(values)
+
+
+def test_column_that_a_part_lacks_is_not_ignored(tmp_path):
+    draft, _ = draft_files(tmp_path, {"t/1.csv": "id,v\n1,E11.9\n", "t/2.csv": "id\n2\n"})
+    with pytest.raises(LoadError, match=r"(?s)2\.csv: missing columns: 'v'.*optional = true"):
+        count_values(tmp_path, draft)
+
+
+@pytest.mark.parametrize(
     "values",
-    [[*NUMBERS, "<5"], [*DATES[:2], "pending"], ["ICU", "ICU", "Total"], ["01/02/2024"]],
+    [[*NUMBERS, "<5"], [*DATES[:2], "infinity"], ["ICU", "ICU", "Total"], ["01/02/2024"]],
 )
 def test_draft_does_not_accept_a_dirty_value(tmp_path, values):
     draft, _ = draft_files(tmp_path, create_files(values))
@@ -127,11 +152,12 @@ def test_fhir_references_join_under_the_draft(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("keys", "expected_warning"), [("1\n1\n9", "omits a `references`"), ("1\n8\n9", "will fail")]
+    ("target", "keys", "is_kept"),
+    [("person", "1\n1\n9", False), ("person", "8\n8\n9", True), ("deaths", "8\n8\n9", False)],
 )
-def test_dangling_reference_is_reported(tmp_path, keys, expected_warning):
-    files = {"person.csv": "patient_id,age\n1,7\n", "t.csv": f"patient_id\n{keys}\n"}
+def test_dangling_reference_is_reported(tmp_path, target, keys, is_kept):
+    files = {f"{target}.csv": "patient_id,age\n1,7\n", "t.csv": f"patient_id\n{keys}\n"}
     draft, tables = draft_files(tmp_path, files)
     (warning,) = draft.warnings
-    assert expected_warning in warning and "'9'" in warning
-    assert ("references" in tables["t"]["patient_id"]) == (expected_warning == "will fail")
+    assert "'9'" in warning and warning.startswith("a load will fail") == is_kept
+    assert ("references" in tables["t"]["patient_id"]) == is_kept

@@ -32,6 +32,7 @@ RARE_VALUE = "(rare)"
 
 # "None" marks a missing number, but beside "Mild" it is a value, and so is "-" beside "+".
 _CATEGORY_VALUE_TOKENS = ("none", "-", "--", "?", ".", "n/a")
+_MISSING_VALUE_CODE = re.compile(r"([5-8])\1+|9+[5-9]")
 _NULLABLE_FIELD = "nullable = true"
 
 Value = TypeVar("Value", Decimal, int)
@@ -92,6 +93,19 @@ def find_category_tokens(tokens: Collection[str], other_values: Collection[str])
         for text in tokens
         if text.lower() in _CATEGORY_VALUE_TOKENS or (has_abbreviation and text.lower() == "na")
     }
+
+
+def find_missing_value_codes(numbers: set[Decimal]) -> list[Decimal]:
+    """Return the numbers such as 888 and 999 that exceed all others by half."""
+    candidates = {number for number in numbers if _MISSING_VALUE_CODE.fullmatch(str(int(number)))}
+    largest = max(numbers - candidates, default=min(numbers, default=0))
+    codes = []
+    for candidate in sorted(candidates):
+        if 2 * candidate <= 3 * largest:  # Such as a temperature of 98.6 beside 97.9.
+            largest = max(largest, candidate)
+        else:
+            codes.append(candidate)
+    return codes
 
 
 def read_numbers(texts: Collection[str], separator: DecimalSeparator | None) -> dict[str, Decimal]:

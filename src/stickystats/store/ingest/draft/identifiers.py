@@ -44,9 +44,10 @@ def is_person_table(table_name: str) -> bool:
     return _matches_name(_PERSON_TABLE, table_name)
 
 
-def is_key_name(name: str, counts: Counter[str]) -> bool:
+def is_key_column(name: str, counts: Counter[str]) -> bool:
     """Return whether the column `name` identifies a person or a row."""
-    return bool(find_person_columns({name: counts})) or _matches_name(_ROW_IDENTIFIER, name)
+    is_named = _matches_name(_PERSON_IDENTIFIER, name) or _matches_name(_ROW_IDENTIFIER, name)
+    return is_named and any(map(has_digit, counts))
 
 
 def is_identifier_name(name: str) -> bool:

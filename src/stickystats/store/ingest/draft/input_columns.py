@@ -28,15 +28,17 @@ from stickystats.store.ingest.arrays import (
 from stickystats.store.ingest.codes import CODE_SEPARATOR
 from stickystats.store.ingest.draft import declarations, identifiers
 from stickystats.store.ingest.nulls import get_null_tokens
+from stickystats.store.ingest.sql.declarations import MAX_TIMESTAMP
 from stickystats.store.ingest.summary_labels import find_summary_problems
 from stickystats.store.ingest.toml_text import quote_string
 from stickystats.store.options import DecimalSeparator, LoadOptions
 
 MAX_DISTINCT_VALUES = 2_000
 MAX_FORMATS = 10_000
+MIN_RANGE_VALUES = 10  # With fewer distinct numbers, a gap below 99 can be chance.
 FLOAT_SCALE = 6  # More decimal places are kept only for small numbers.
 
-_UNKNOWN_VALUE = re.compile(r"(?i)unk(nown)?|missing|[-+]?inf(inity)?|0+[-/.]00[-/.]0+( [0:]+)?")
+_UNKNOWN_VALUE = re.compile(r"(?i)unk(nown)?|missing|0+[-/.]00[-/.]0+( [0:]+)?")
 _SENTINEL_DATES = {(1753, 1, 1), (1800, 1, 1), (1899, 12, 30), (1899, 12, 31), (1900, 1, 1)}
 _CODE_NAME = re.compile(r"code|icd|(^|_)dx|diag|cpt|ndc|zip")
 _TIME_OF_DAY = r"[ T:]+\d\d?[:.]\d\d([:.]\d\d\b.*| ?[AaPp][Mm]|)$"
@@ -100,8 +102,8 @@ class ColumnProfile:
 class ColumnDraft:
     type: str
     fields: list[str] = field(default_factory=list)
-    sentinels: list[str] = field(default_factory=list)  # Numbers and dates that it declares null.
     comment: str = ""
+    warning: str = ""
     references: str = ""
 
     def format_declaration(self) -> str:
@@ -115,7 +117,7 @@ def declare_input_column(name: str, profile: ColumnProfile, options: LoadOptions
         return ColumnDraft("ignored", comment="Its type is not supported.")
     tokens = _find_null_tokens(name, profile.counts, options)
     counts = Counter({text: n for text, n in profile.counts.items() if text and text not in tokens})
-    is_key = bool(counts) and identifiers.is_key_name(name, counts)
+    is_key = identifiers.is_key_column(name, counts)
     if name.lower() not in map(spelling.fold_name, options.exact_spelling_columns):
         for problem in find_summary_problems(pa.array(list(counts), pa.string()), name):
             if not is_key:  # As a declared value, the label would load its row as a record.
@@ -123,7 +125,6 @@ def declare_input_column(name: str, profile: ColumnProfile, options: LoadOptions
     draft = (
         _declare_identifier(counts) if is_key else _declare_values(name, counts, profile, options)
     )
-    tokens += draft.sentinels
     if draft.type != "codes" and (tokens or "" in profile.counts or not counts):
         draft.fields.append("nullable = true")
     if tokens:
@@ -177,10 +178,13 @@ def _declare_values(
         word_count and any("." in text for text in counts.keys() - numbers)
     )
     # As numbers, 0389 would lose its zero, and 250.0 would equal 250.00.
-    if (systems and is_code and len(dates) < len(counts)) or any(
-        re.match(r"0\d\d", text) for text in numbers
-    ):
-        return _declare_codes("code", systems) if len(systems) == 1 else ColumnDraft("text")
+    has_zeros = any(re.match(r"0\d\d", text) for text in numbers)
+    if has_zeros or (systems and is_code and len(dates) < len(counts)):
+        return (
+            _declare_codes("code", systems)
+            if len(systems) == 1 and is_code
+            else ColumnDraft("text")
+        )
     # A few words among many numbers stop the load. As text, the numbers would sort wrongly.
     if word_count <= min(3, len(counts) // 10) or (len(dates) >= word_count and not numbers):
         if len(dates) >= len(numbers):
@@ -191,12 +195,22 @@ def _declare_values(
         return ColumnDraft("boolean")
     if identifiers.is_identifier_name(name) and all(map(spelling.has_digit, counts)):
         return _declare_identifier(counts)
-    totals = declarations.merge_spellings(counts)
-    if len(totals) > min(declarations.MAX_CATEGORY_VALUES, max(10, profile.row_count // 2)) or any(
-        len(text) > MAX_VALUE_LENGTH or "\0" in text for text in totals
-    ):
-        return ColumnDraft("text")
-    return ColumnDraft("category", [f"values = {_format_list(totals)}"])
+    draft = _declare_words(counts, profile.row_count)
+    if word_count < len(counts) and not is_code:
+        draft.warning = (
+            "it has both words and numbers or dates, so a query gets text, in which '9' exceeds "
+            "'10'; cast it in the query, or declare its type and list the words in `null`"
+        )
+    return draft
+
+
+def _declare_words(counts: Counter[str], row_count: int) -> ColumnDraft:
+    values = declarations.merge_spellings(counts)
+    max_count = min(declarations.MAX_CATEGORY_VALUES, max(10, row_count // 2))
+    is_valid = all(len(text) <= MAX_VALUE_LENGTH and "\0" not in text for text in values)
+    if is_valid and len(values) <= max_count:
+        return ColumnDraft("category", [f"values = {_format_list(values)}"])
+    return ColumnDraft("text")
 
 
 def _declare_identifier(texts: Collection[str]) -> ColumnDraft:
@@ -218,7 +232,10 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
         readings = spelling.parse_date(text, options.date_order)
         dates = sorted(readings.get(order) or next(iter(readings.values())))
         has_short_year |= len(dates) > 1
-        if dates[0].year in (1, 9999) or dates[-1].timetuple()[:3] in _SENTINEL_DATES:
+        if (
+            not 1 < dates[0].year <= MAX_TIMESTAMP.year
+            or dates[-1].timetuple()[:3] in _SENTINEL_DATES
+        ):
             sentinels.append(text)
         else:
             years.append(dates[0].year)
@@ -228,9 +245,14 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
     first, comment = last - 99, "The bounds decide the century of a two-digit year."
     if not has_short_year:
         first = max(1, min(years, default=last) // 10 * 10)
-        last, comment = min(9998, max([*years, last]) // 10 * 10 + 19), ""
-    bounds = [f"min = {first:04}-01-01", f"max = {last:04}-12-31"]
-    return ColumnDraft("timestamp" if has_time else "date", bounds, sentinels, comment)
+        last, comment = max([*years, last]) // 10 * 10 + 19, ""
+    bounds = [
+        f"min = {first:04}-01-{2 if (first, 1, 1) in _SENTINEL_DATES else 1:02}",
+        f"max = {last:04}-12-31",
+    ]
+    return ColumnDraft(
+        "timestamp" if has_time else "date", bounds, _describe_sentinels(sentinels) or comment
+    )
 
 
 def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> ColumnDraft:
@@ -239,6 +261,8 @@ def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> Co
     values = set(numbers.values()) - markers
     # The margin is for later exports.
     minimum, maximum = -_round_up(-2 * min(values)), _round_up(max(Decimal(1), 2 * max(values)))
+    minimum = max([minimum, *(math.floor(marker) + 1 for marker in markers if marker < 0)])
+    maximum = min([maximum, *(math.ceil(marker) - 1 for marker in markers if marker > 0)])
     place_count = max(-int(value.normalize().as_tuple().exponent) for value in values)
     small_scale = 2 - min(value.adjusted() if value else 0 for value in values)
     scale = max(0, min(place_count, max(FLOAT_SCALE, small_scale), MAX_SCALE))
@@ -248,7 +272,18 @@ def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> Co
         return ColumnDraft("text", comment="Its numbers have over 18 digits.")
     fields = [f"scale = {scale}"] * bool(scale) + [f"min = {minimum}", f"max = {maximum}"]
     sentinels = [text for text, number in numbers.items() if number in markers]
-    return ColumnDraft("decimal" if scale else "integer", fields, sentinels)
+    draft = ColumnDraft("decimal" if scale else "integer", fields, _describe_sentinels(sentinels))
+    if len(values) >= MIN_RANGE_VALUES and (codes := declarations.find_missing_value_codes(values)):
+        draft.warning = (
+            f"the extreme value {codes[0]} will load as a number; if it marks a missing value, "
+            "list it in `null`"
+        )
+    return draft
+
+
+def _describe_sentinels(texts: list[str]) -> str:
+    """9999-12-31 is a missing date of death, but an open end of a period. The steward decides."""
+    return f"Declare null = {_format_list(texts)}, or widen the bounds." * bool(texts)
 
 
 def _round_up(number: Decimal) -> int:
@@ -262,6 +297,8 @@ def _find_markers(numbers: set[Decimal]) -> set[Decimal]:
     candidates = {
         number for number in numbers if re.fullmatch(r"(-9|99)9*(\.9*|\.0*)?", f"{number:f}")
     }
+    if len(numbers) < MIN_RANGE_VALUES:
+        candidates = {number for number in candidates if abs(number) >= 999}
     if not (others := numbers - candidates):
         return set()
     low, high = min(Decimal(0), 2 * min(others)), max(Decimal(0), 2 * max(others))

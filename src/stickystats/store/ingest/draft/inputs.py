@@ -63,11 +63,10 @@ def draft_inputs(paths: Sequence[Path], options: LoadOptions | None = None) -> I
     }
     _add_references(tables)
     warnings = [
-        f"{table_name}.{name}: the draft declares {column.sentinels} as null; if one is a real "
-        "value, remove it from `null` and widen the bounds"
+        f"{table_name}.{name}: {column.warning}"
         for table_name, table in tables.items()
         for name, column in table.columns.items()
-        if column.sentinels
+        if column.warning
     ]
     problems = []
     for problem in _find_problems(_format_tables(tables), paths, options):
@@ -135,8 +134,6 @@ def _draft_table(sources: list[Source], options: LoadOptions) -> _TableDraft:
     for name, profile in profiles.items():
         if name in repeated_names:
             columns[name] = ColumnDraft("ignored", comment="Its header appears more than once.")
-        elif not all(find_headers(source, name) for source in sources):
-            columns[name] = ColumnDraft("ignored", comment="Some files lack it; see `optional`.")
         else:
             columns[name] = declare_input_column(name, profile, options)
     return _TableDraft(sources, profiles, columns)
@@ -164,7 +161,7 @@ def _add_references(tables: dict[str, _TableDraft]) -> None:
             profile = table.profiles[name]
             if identifiers.find_person_columns({name: profile.counts}):
                 person_columns.append((table_name, name))
-            elif not (is_person_table and identifiers.is_key_name(name, profile.counts)):
+            elif not (is_person_table and identifiers.is_key_column(name, profile.counts)):
                 continue
             if is_person_table or not identifiers.is_repeated(profile.counts):
                 targets.append((is_person_table, profile.row_count, table_name, name))
@@ -185,21 +182,23 @@ def _add_references(tables: dict[str, _TableDraft]) -> None:
 
 
 def _remove_reference(tables: dict[str, _TableDraft], problem: Problem) -> bool:
-    """Return whether `problem` is of a reference that few values violate, and remove that.
+    """Remove the reference that `problem` violates, if any, and return whether it did.
 
-    If most do, the tables spell the identifier differently, and a join would lose those rows.
+    It stays if the persons' table lacks most values of its own key: a join would lose those rows.
     """
     name, source = problem.column_name or "", problem.source
     if source is None or not problem.kind.startswith(DANGLING_REFERENCE):
         return False
-    for table in tables.values():
-        is_owner = any(other.name == source.name for other in table.sources)
-        if is_owner and 2 * problem.count < table.profiles[name].row_count:
-            column = table.columns[name]
-            column.comment = f"Some values do not occur in {quote_string(column.references)}."
-            column.references = ""
-            return True
-    return False
+    table = next(
+        table for table in tables.values() if source.name in (other.name for other in table.sources)
+    )
+    column = table.columns[name]
+    is_majority = 2 * problem.count >= table.profiles[name].row_count
+    if is_majority and identifiers.is_person_table(column.references):
+        return False
+    column.comment = f"Some values do not occur in {quote_string(column.references)}."
+    column.references = ""
+    return True
 
 
 def _find_problems(text: str, paths: Sequence[Path], options: LoadOptions) -> list[Problem]:

@@ -5,7 +5,6 @@ values that it rejects join the sample, until it rejects none.
 """
 
 import itertools
-import re
 import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -48,7 +47,6 @@ _HEADER = f"""\
 # load as "{declarations.RARE_VALUE}".
 # Delete the columns that analysts do not need, and the comments, before sharing this file.
 """
-_MISSING_VALUE_CODE = re.compile(r"([5-8])\1+|9+[5-9]")
 _OUTLIER_WARNING = (
     "a load will fail: a few values are outside the drafted bounds. If they are real, widen the "
     "bounds to what is plausible for any hospital. If they are errors or mark a missing value, "
@@ -188,12 +186,7 @@ def _list_marker_warnings(
         readings = filter(None, map(spelling.parse_number, profiles[column.name].counts))
         numbers = {min(it.values()) for it in readings}
         numbers -= get_null_tokens(options, column.name, None).get_numbers()
-        markers = {it for it in numbers if _MISSING_VALUE_CODE.fullmatch(str(int(it)))}
-        largest = max(numbers - markers, default=min(numbers, default=0))
-        for marker in sorted(markers):
-            if 2 * marker <= 3 * largest:  # Such as a temperature of 98.6 beside 97.9.
-                largest = max(largest, marker)
-                continue
+        for marker in declarations.find_missing_value_codes(numbers):
             yield (
                 f"column {column.name!r}: the extreme value {marker} will load as a number; if "
                 f"it marks a missing value, pass --null {quote_token(f'{column.name}={marker}')}"

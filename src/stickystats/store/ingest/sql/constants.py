@@ -17,7 +17,7 @@ _LITERAL_PART = re.compile(r"[%^]?(.*?)(?:%|\.?\*|\$)?\Z", re.DOTALL)
 
 
 def find_constant_errors(
-    constants: Sequence[Constant], inputs: Sequence[StagedInput], schema: Schema | None
+    constants: Sequence[Constant], inputs: Sequence[StagedInput], schema: Schema
 ) -> Iterator[str]:
     """Describe each of `constants` that equals no value of a column, but normalises to one.
 
@@ -34,9 +34,7 @@ def find_constant_errors(
                 domains.append((label, column.domain))
                 if codes := staged.vocabularies[column.name]:
                     vocabularies.append((label, column.domain, sorted(codes)))
-    domains += [
-        (f"the schema's {column.name}", column) for column in (schema.columns if schema else ())
-    ]
+    domains += [(f"the schema's {column.name}", column) for column in schema.columns]
     categories: dict[str, tuple[str, str]] = {}
     for label, domain in domains:
         values.update(domain.values)

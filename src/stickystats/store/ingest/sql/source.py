@@ -90,9 +90,8 @@ class SqlSource(Source):
     def execute_query(self) -> None:
         """Read the inputs and start the query, which sets `column_names`."""
         self.read_inputs()
-        constants = self._query.constants
-        if errors := list(find_constant_errors(constants, self._staged_inputs, self._schema)):
-            raise LoadError("\n".join(f"--sql {self._sql_file}, {error}" for error in errors))
+        if self._schema is not None:  # A draft validates later, with its schema.
+            self._check_constants(self._schema)
         with self._translate_errors():
             self._create_views()
             self._call_interruptibly(self._execute_statements)
@@ -134,7 +133,7 @@ class SqlSource(Source):
             name: () for name in self._list_absent_tables() if name in self._query.names
         }
         for item in self._inputs:
-            if item.view in self._query.names or item.view in self._query.files_by_view:
+            if self._query.mentions_view(item.view):
                 views.check_copies(item.view, [Path(source.name) for source in item.sources])
                 views.check_equal_contents(item.view, item.sources)
                 sources_by_view[item.view] = item.sources
@@ -149,6 +148,14 @@ class SqlSource(Source):
         )
         if problems:
             raise InvalidSource(problems, (), self._describe_declarations())
+
+    def _check_constants(self, schema: Schema) -> None:
+        query = self._query
+        inputs = [
+            staged for staged in self._staged_inputs if query.mentions_view(staged.input.view)
+        ]
+        if errors := list(find_constant_errors(query.constants, inputs, schema)):
+            raise LoadError("\n".join(f"--sql {self._sql_file}, {error}" for error in errors))
 
     def _create_views(self) -> None:
         for staged in self._staged_inputs:
@@ -240,7 +247,8 @@ class SqlSource(Source):
             )
         return (
             f"The inputs are declared by {self._options.inputs_file or '`schema draft --inputs`'}, "
-            'where nullable = true, null = ["TOKEN"] declares a missing value.'
+            'where nullable = true, null = ["TOKEN"] declares a missing value, and '
+            "optional = true a column that a file can lack."
         )
 
     def _describe_inputs(self) -> str:

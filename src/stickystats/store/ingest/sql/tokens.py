@@ -39,6 +39,9 @@ class Query:
     files_by_view: dict[str, list[Path]] = field(default_factory=dict)
     patterns: set[str] = field(default_factory=set)
 
+    def mentions_view(self, view: str) -> bool:
+        return view in self.names or view in self.files_by_view
+
 
 def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
