@@ -12,15 +12,17 @@ import pytest
 
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.server.stores import StoreDirectory
+from stickystats.site.server.stores import StoreDirectory, UnverifiedStore
 from stickystats.store.build import migration
-from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
-from stickystats.store.build.output import StoreOutput
-from stickystats.store.build.row_checksum import (
-    INCONSISTENT_ROWS,
-    get_file_checksum,
-    read_row_checksum,
+from stickystats.store.build.migration import (
+    ACCEPTED_ROWS_NAME,
+    MIGRATED_ROWS_NAME,
+    UNVERIFIED_ROWS_NAME,
+    is_unverified_rewrite,
+    migrate_store,
 )
+from stickystats.store.build.output import StoreOutput
+from stickystats.store.build.unverified_stores import accept_store, compute_row_checksum
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
@@ -82,7 +84,7 @@ def test_migrated_store_has_the_same_rows(stores_directory, encoding):
     assert verify_store(directory).format == STORE_FORMAT
     assert store.fingerprint == old_manifest.fingerprint
     assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
-    assert read_row_checksum(directory, store.manifest).rows != INCONSISTENT_ROWS
+    assert len(compute_row_checksum(directory)) == 32
     histogram = {"kind": "histogram", "by": [create_axis("medium", 251)], "rho": "1"}
     by_code = [histogram | {"where": f"has_code(codes, '{code}')"} for code in CODES]
     write_rows(source := stores_directory / "rows.parquet")
@@ -117,15 +119,46 @@ def test_interrupted_migration_leaves_an_intact_store(
     assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
 
 
-def test_store_that_version_0_4_0_migrated_is_migrated_again(stores_directory):
-    manifest = verify_store(directory := stores_directory / "partitions")
+def mark_as_rewritten_by_0_4_0(directory):
+    manifest = verify_store(directory)
     (directory / "rows.bin").rename(directory / "rows-3.bin")
     manifest = msgspec.structs.replace(manifest, files={"rows-3.bin": manifest.files["rows.bin"]})
     (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
-    migrate_store(directory)
-    assert list_file_names(directory) == [MANIFEST_NAME, MIGRATED_ROWS_NAME]
+    return manifest
+
+
+def test_store_that_version_0_4_0_migrated_needs_an_acceptance(stores_directory):
+    manifest = mark_as_rewritten_by_0_4_0(directory := stores_directory / "partitions")
+    key, stores = StoreKey("test", "s1", manifest.fingerprint), StoreDirectory(stores_directory)
+    directory = shutil.copytree(directory, stores_directory / "stores" / key.directory_name)
+    for name in ("rows-3.bin", UNVERIFIED_ROWS_NAME):
+        assert list_file_names(directory) == [MANIFEST_NAME, name]
+        with pytest.raises(UnverifiedStore):
+            stores.list_files(key)
+        stores.compute_row_checksum(key)
+    stores.accept_store(key)
+    assert list_file_names(directory) == [MANIFEST_NAME, ACCEPTED_ROWS_NAME]
     statistics = create_statistics(manifest.schema, {"kind": "count"})
-    assert open_store(directory).evaluate(statistics)[0].tolist() == [manifest.row_count]
+    with stores.acquire(key) as store:
+        assert store.evaluate(statistics)[0].tolist() == [manifest.row_count]
+
+
+def test_acceptance_can_be_repeated_after_a_kill(stores_directory):
+    mark_as_rewritten_by_0_4_0(original := stores_directory / "partitions")
+    migrate_store(original)
+    expected_counts = count_codes(original)
+    for call_index in itertools.count():
+        directory = shutil.copytree(original, stores_directory / str(call_index))
+        errors = (DamagedStore, MigrationPending, OSError)
+        has_fault = run_with_io_fault(partial(accept_store, directory), call_index, True, errors)
+        if is_unverified_rewrite(verify_store(directory)):
+            accept_store(directory)
+        migrate_store(directory)
+        assert list_file_names(directory) == [MANIFEST_NAME, ACCEPTED_ROWS_NAME]
+        assert count_codes(directory) == expected_counts
+        if not has_fault:
+            break
+    assert call_index > 3
 
 
 def test_damaged_store_is_not_migrated(stores_directory):
@@ -151,31 +184,14 @@ def test_replica_keeps_an_old_store_until_there_is_space(stores_directory, monke
     shutil.copytree(stores_directory / "default", stores_directory / "stores" / key.directory_name)
     stores = StoreDirectory(stores_directory)
     store_sync = StoreSync(None, stores, SimpleNamespace(), {}, None)
-    assert stores.get_row_checksum(key) is None
     with monkeypatch.context() as patch:
         patch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=10**9, free=10**6))
         store_sync._check_store(key, is_full_read=False, is_current=True)
     assert "MiB free" in store_sync.migration_statuses[key]
     assert "rows.bin" in stores.list_files(key)
-    with pytest.raises(OSError, match="still has format"):
-        stores.get_row_checksum(key)
     store_sync._check_store(key, is_full_read=False, is_current=True)
     assert not store_sync.migration_statuses
     assert MIGRATED_ROWS_NAME in stores.list_files(key)
-
-
-@pytest.mark.parametrize("name", ["rows.bin", "rows-3.bin"])
-def test_only_a_rewrite_of_an_original_build_is_trusted(stores_directory, name):
-    manifest = verify_store(directory := stores_directory / "partitions")
-    (directory / "rows.bin").rename(directory / name)
-    manifest = msgspec.structs.replace(manifest, files={name: manifest.files["rows.bin"]})
-    (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
-    key = StoreKey("test", "s1", manifest.fingerprint)
-    shutil.copytree(directory, stores_directory / "stores" / key.directory_name)
-    stores = StoreDirectory(stores_directory)
-    stores.migrate(key)
-    file_checksum = get_file_checksum(stores.verify(key))
-    assert stores.has_trust_marker(key, file_checksum) == (name == "rows.bin")
 
 
 def count_codes(directory):

@@ -1,7 +1,7 @@
-"""Wrongly migrated stores that no peer's copy contradicts, on real processes."""
+"""Stores that an earlier version rewrote, wrongly or not, on real processes."""
 
 import shutil
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -10,14 +10,15 @@ from stickystats.cluster import synthetic
 from stickystats.query.schema import load_schema
 from stickystats.store.build import format_4
 from stickystats.store.build.creation import create_store
-from stickystats.store.build.migration import MIGRATED_ROWS_NAME
-from stickystats.store.build.row_checksum import INCONSISTENT_ROWS, read_row_checksum
+from stickystats.store.build.migration import ACCEPTED_ROWS_NAME, UNVERIFIED_ROWS_NAME
+from stickystats.store.build.unverified_stores import compute_row_checksum
 from stickystats.store.layout import ROWS_NAME
-from stickystats.store.manifest import MANIFEST_NAME, read_manifest, write_manifest
+from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, read_manifest, write_manifest
 from stickystats.store.options import LoadOptions, ignore_progress
 from stickystats.store.verified_file import read_verified_file
+from tests.site.test_drift import wait_for_problem
 from tests.support import ages
-from tests.support.network import wait_until
+from tests.support.network import run_command, wait_until
 from tests.support.stores import build_store
 
 
@@ -50,7 +51,7 @@ def migrate_with_fault(directory, fault):
     shutil.rmtree(directory)
     output_directory.rename(directory)
     (directory / MANIFEST_NAME).unlink()
-    (directory / ROWS_NAME).rename(directory / MIGRATED_ROWS_NAME)
+    (directory / ROWS_NAME).rename(directory / UNVERIFIED_ROWS_NAME)
     row_count = manifest.row_count + {"rows": 1, "chunks": 100_000}.get(fault, 0)
     return write_manifest(directory, manifest.schema, row_count, manifest.fingerprint)
 
@@ -78,41 +79,55 @@ def start_migrated_site(create_network, faults):
 def test_row_checksum_marks_a_store_that_no_load_can_build(tmp_path, fault):
     synthetic.write_site(source := tmp_path / "rows.parquet", 1, 2000, seed=1)
     build_store(load_schema(synthetic.SCHEMA_PATH), [source], directory := tmp_path / "store")
-    manifest = migrate_with_fault(directory, fault)
-    for _ in range(2):  # The second call reads the cache.
-        is_marked = read_row_checksum(directory, manifest).rows == INCONSISTENT_ROWS
-        assert is_marked == (fault is not None)
+    migrate_with_fault(directory, fault)
+    with pytest.raises(DamagedStore) if fault else nullcontext():
+        assert compute_row_checksum(directory)
+
+
+def run_acceptance(network, *options):
+    snapshot = network.call_api("GET", "/v1/datasets/patients").json()["sites"][0]["snapshot"]
+    arguments = (network.directory / "site-01", "--dataset", "patients", "--snapshot", snapshot)
+    return run_command("cluster", "accept-store", *arguments, *options, check=False)
 
 
 @pytest.mark.parametrize(
-    "faults",
+    ("faults", "refusal"),
     [
-        pytest.param(["postings"], id="one_replica"),
-        pytest.param(["postings"] * 3, id="equal_copies"),
-        pytest.param(
-            ["planes"],
-            id="planes",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a load could have built these rows"
-            ),
-        ),
+        (["postings"], "no replica has a consistent store"),
+        (["postings"] * 3, "no replica has a consistent store"),
+        (["planes", None, "planes"], "differ (site-01-r1 has"),
+        (["planes"], None),
+        (["planes"] * 3, None),
     ],
 )
-def test_wrong_rows_are_not_scanned_and_a_publication_replaces_them(create_network, faults):
+def test_wrong_rows_are_not_scanned_and_a_publication_replaces_them(
+    create_network, faults, refusal
+):
     network, expected_counts = start_migrated_site(create_network, faults)
     assert request_count(network).status == 409
+    wait_for_problem(network, "nothing proves that its rows are unchanged")
+    if refusal:
+        assert refusal in run_acceptance(network, "--yes").stderr
     network.publish("site-01", source=network.sources["site-01"])
     assert ages.get_counts(request_count(network)) == expected_counts
 
 
 @pytest.mark.parametrize("faults", [[None], ["postings", None, "postings"]], ids=["one", "three"])
-def test_correct_rewrite_is_scanned_and_replaces_inconsistent_ones(create_network, faults):
+def test_accepted_rewrite_is_scanned_and_replaces_inconsistent_ones(create_network, faults):
     network, expected_counts = start_migrated_site(create_network, faults)
+    assert request_count(network).status == 409
+    assert "no proof" in run_acceptance(network).stdout
+    if len(faults) > 1:
+        network.stop_node("site-01-r3")
+        assert "site-01-r3" in run_acceptance(network, "--yes").stderr
+        network.start_all()
+    assert request_count(network).status == 409
+    assert run_acceptance(network, "--yes").returncode == 0
     assert ages.get_counts(request_count(network)) == expected_counts
     paths = [ages.list_stores(network, name)[0] for name in network.get_names("site-01")]
 
     def has_equal_copies():
         with suppress(FileNotFoundError):
-            return len({(path / MIGRATED_ROWS_NAME).read_bytes() for path in paths}) == 1
+            return len({(path / ACCEPTED_ROWS_NAME).read_bytes() for path in paths}) == 1
 
     wait_until(has_equal_copies)

@@ -215,11 +215,3 @@ def test_store_with_a_damaged_format_number_is_replaced(built_store, installed, 
     upload_files(stores, built_store[0])
     stores.install(UPLOAD_ID, key)
     assert stores.renew(key) and stores.verify(key).format == 4
-
-
-def test_disputed_store_is_not_offered_to_peers(installed, monkeypatch):
-    stores, key, _ = installed
-    assert stores.list_files(key)
-    monkeypatch.setattr(stores, "_get_verdict", lambda manifest: "disputed")
-    with pytest.raises(StoreUnavailable, match="differ from a peer's"):
-        stores.list_files(key)

@@ -29,6 +29,11 @@ returns releases and charges to the coordinator, and `stickystats site restore` 
 site. Repeat any other change yourself, and replace each listed token. If no majority agrees, resync
 the replicas that lack these records instead."""
 
+ACCEPTANCE_RISK = """\
+These replicas have consistent and equal rows: {names}.
+That is no proof. If a disk returned a read error while version 0.4.0 or 0.5.0 rewrote the store,
+and every copy descends from that rewrite, releases on this snapshot are WRONG."""
+
 OVERRIDE_RISK = """\
 This makes {name} vote as if its disk were complete. If it is not, entries that only the
 absent replicas hold are LOST: charges and steward actions at a site; saved releases, quota use and
@@ -110,6 +115,24 @@ def resync_replica(
         raise
     print(f"{node} is copying the state of {source.name}. Resync any other replica that differs.")
     print("Then run `stickystats cluster reconcile`.")
+
+
+@app.command("accept-store")
+def accept_store(
+    directory: Annotated[Path, typer.Argument(help="The site's directory.")],
+    dataset: Annotated[str, typer.Option(metavar="NAME", help="The dataset.")],
+    snapshot: Annotated[str, typer.Option(metavar="ID", help="The snapshot.")],
+    is_confirmed: YesOption = False,
+) -> None:
+    """Use a store that versions 0.4.0 to 0.6.0 rewrote, if you cannot publish its source again."""
+    from stickystats.cluster import store_acceptance
+
+    def confirm_risk(holder_names: list[str]) -> None:
+        print(ACCEPTANCE_RISK.format(names=", ".join(holder_names)))
+        confirm_action("Use these rows for new releases?", is_confirmed)
+
+    store_acceptance.accept_store(directory, dataset, snapshot, confirm_risk)
+    print("The store is accepted.")
 
 
 @app.command("replace")

@@ -18,7 +18,6 @@ from stickystats.site.server.stores import FileName
 from stickystats.site.state.commands import StewardCall, StewardCommand
 from stickystats.site.state.model import Snapshot
 from stickystats.site.state.offers import Approval
-from stickystats.store.build.row_checksum import RowChecksum
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20
@@ -137,10 +136,18 @@ class CanServeStore(Request[bool], frozen=True):
     ignores_other_stores: bool = False
 
 
-class GetRowChecksum(Request[RowChecksum | None], frozen=True):
-    """Return None while the store's migration is queued or running."""
+class GetRowChecksum(Request[bytes | None], frozen=True):
+    """Hash the rows of an unverified rewrite. Return None if it is missing or damaged."""
 
-    key: StoreKey
+    dataset: str
+    snapshot: str
+
+
+class AcceptStore(Request[None], frozen=True):
+    """Let an unverified rewrite be scanned and copied."""
+
+    dataset: str
+    snapshot: str
 
 
 class IsLedgerComplete(Request[bool], frozen=True):

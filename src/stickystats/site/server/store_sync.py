@@ -29,8 +29,7 @@ from stickystats.site.server import methods
 from stickystats.site.server.erasure import StoreEraser
 from stickystats.site.server.methods import Channel, call_method, poll_replicas, register_method
 from stickystats.site.server.replica import SiteReplica
-from stickystats.site.server.store_comparison import StoreComparison
-from stickystats.site.server.stores import DISPUTE_MESSAGES, StoreDirectory, StoreUnavailable
+from stickystats.site.server.stores import StoreDirectory, StoreUnavailable, UnverifiedStore
 from stickystats.site.server.transfer import fetch_store
 from stickystats.site.server.uploads import UploadReceiver
 from stickystats.store.manifest import STORE_FORMAT, MigrationPending
@@ -63,12 +62,11 @@ class StoreSync:
         self._uploads = uploads
         self._peers = peers
         self._task_group = task_group
-        self._wake_event, self._verification_event = asyncio.Event(), asyncio.Event()
+        self._wake_event = asyncio.Event()
         self._background_lock = asyncio.Lock()  # Old snapshots must not delay the current one.
         self._tasks: dict[asyncio.Task[None], StoreKey] = {}
         self._slow_listings: dict[methods.ListStoreFiles, asyncio.Task[Listing]] = {}
         self._is_seeking_successor = False
-        self._comparison = StoreComparison(stores, peers)
         self._eraser = StoreEraser(
             replica, stores, uploads, self.copies, peers, self._cancel_operations
         )
@@ -79,11 +77,11 @@ class StoreSync:
         register_method(transport, methods.ReadChunk, self._read_chunk)
         register_method(transport, methods.RenewStore, self._renew_store)
         register_method(transport, methods.CanServeStore, self._can_serve_store)
+        register_method(transport, methods.GetRowChecksum, self._get_row_checksum)
+        register_method(transport, methods.AcceptStore, self._accept_store)
         self._eraser.register_methods(transport)
-        self._comparison.register_methods(transport)
 
     async def run(self) -> None:
-        self._task_group.create_task(self._compare_stores())
         while True:
             self._wake_event.clear()
             self.copies.verify_stores()
@@ -95,7 +93,8 @@ class StoreSync:
         self._wake_event.set()
 
     def can_lead(self) -> bool:
-        is_migrating = any(map(self.copies.is_current, list(self.migration_statuses)))
+        current_keys = filter(self.copies.is_current, list(self.migration_statuses))
+        is_migrating = any(key in self.copies.list_intact_keys() for key in current_keys)
         return self.copies.can_lead() and not is_migrating
 
     def request_successor(self, key: StoreKey) -> None:
@@ -162,25 +161,19 @@ class StoreSync:
         self._tasks[task] = key
         task.add_done_callback(self._tasks.pop)
 
-    async def _compare_stores(self) -> None:
-        while True:
-            keys = sorted(self.copies.list_intact_keys(), key=self.copies.is_current)
-            await self._comparison.compare_stores(reversed(keys))
-            await self._verification_event.wait()
-            self._verification_event.clear()
-
     async def _verify_store(self, key: StoreKey, is_full_read: bool) -> bool | None:
         async with nullcontext() if is_full_read else self._background_lock:
             try:
                 is_current = self.copies.is_current(key)
                 await asyncio.to_thread(self._check_store, key, is_full_read, is_current)
             except OSError as error:
+                if isinstance(error, UnverifiedStore):
+                    self.migration_statuses[key] = str(error)
                 if not self.copies.get_stalled_duration_ms(key):
                     self._task_group.create_task(self._log_unavailable_store(key, str(error)))
                 return None if _is_read_error(error) else False
         if is_current and key in self.migration_statuses:
             self.request_successor(key)
-        self._verification_event.set()
         return True
 
     async def _log_unavailable_store(self, key: StoreKey, error: str) -> None:
@@ -204,7 +197,6 @@ class StoreSync:
         if (manifest := self._stores.verify(key, is_full_read)).format != STORE_FORMAT:
             self.migration_statuses.setdefault(key, "the rewrite is running")
         try:
-            self._stores.check_dispute(manifest)
             # In the current format, this only deletes what an interrupted migration left.
             with suppress(MigrationPending) if manifest.format == STORE_FORMAT else nullcontext():
                 self._stores.migrate(key)
@@ -249,9 +241,31 @@ class StoreSync:
 
     async def _can_serve_store(self, request: methods.CanServeStore) -> bool:
         is_intact = request.key in self.copies.list_intact_keys()
-        is_intact &= self._stores.get_verdict(request.key) not in ("pending", *DISPUTE_MESSAGES)
         is_intact &= request.key not in self.migration_statuses
         return is_intact and (request.ignores_other_stores or self.can_lead())
+
+    async def _get_row_checksum(self, request: methods.GetRowChecksum) -> bytes | None:
+        key = await self._find_store_key(request.dataset, request.snapshot)
+        try:
+            return await asyncio.to_thread(self._stores.compute_row_checksum, key)
+        except MigrationPending as error:
+            raise RpcError(str(error)) from error
+        except StoreUnavailable as error:
+            if _is_read_error(error):  # That copy may contradict the others.
+                raise
+            return None
+
+    async def _accept_store(self, request: methods.AcceptStore) -> None:
+        key = await self._find_store_key(request.dataset, request.snapshot)
+        await asyncio.to_thread(self._stores.accept_store, key)
+        self.request_sync()
+
+    async def _find_store_key(self, dataset: str, snapshot: str) -> StoreKey:
+        await self._replica.wait_for_read_index()
+        for key in list_store_keys(self._replica.machine.state):
+            if (key.dataset, key.snapshot) == (dataset, snapshot):
+                return key
+        raise ValueError(f"dataset {dataset!r} has no snapshot {snapshot!r} that is not retired")
 
     async def _list_store_files(self, request: methods.ListStoreFiles) -> Listing:
         """A hash can outlast the call, and a peer that never answers counts as having no store."""

@@ -14,17 +14,15 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from stickystats.consensus.errors import UnsupportedFormat
-from stickystats.runtime.files import write_private_file
 from stickystats.site.commit.store_copies import StoreKey
-from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
-from stickystats.store.build.row_checksum import RowChecksum, get_file_checksum, read_row_checksum
+from stickystats.store.build import unverified_stores
+from stickystats.store.build.migration import is_unverified_rewrite, migrate_store
 from stickystats.store.disk_space import check_free_space
-from stickystats.store.layout import ROWS_NAME
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,
@@ -46,22 +44,16 @@ IDLE_TIMEOUT_S = 60.0
 MAX_IDLE_STORES = 1  # Of earlier snapshots, which stay in memory while a scan loads another.
 WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the time.
 MAX_WRITE_PAUSE_S = 0.05
-# Beside a migrated store whose scans need no absent peer. It holds the data file's checksum.
-TRUST_MARKER_NAME = "trusted-rewrite.v1"
 
 FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,127}\Z")]
-# Of a migrated store's rows: see store_comparison.py. A refuted store counts as damaged, and a
-# pending one is not scanned.
-Verdict = Literal["pending", "incomplete", "unknown", "confirmed", "disputed", "refuted"]
-# With these verdicts a store is not scanned either, and only a steward's upload replaces it.
-DISPUTE_MESSAGES: dict[Verdict, str] = {
-    "incomplete": "only a peer that does not answer can confirm its rewritten rows",
-    "disputed": "its rewritten rows differ from a peer's",
-}
 
 
 class StoreUnavailable(OSError):
     """This replica has no intact copy of a store."""
+
+
+class UnverifiedStore(StoreUnavailable):
+    """This replica's copy is kept, but is neither scanned nor copied: see `unverified_stores`."""
 
 
 @dataclass
@@ -107,8 +99,6 @@ class StoreDirectory:
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
         self._write_lock = threading.Lock()
-        self.initial_verdict: Verdict = "unknown"
-        self.verdicts: dict[bytes, Verdict] = {}  # By the data file's checksum.
 
     def check_formats(self) -> None:
         """Raise UnsupportedFormat if another version of stickystats installed a store.
@@ -134,14 +124,14 @@ class StoreDirectory:
             with entry.condition:
                 entry.condition.wait_for(lambda: not entry.closer_count)
                 if entry.store is None:
-                    _read_bound_manifest(self._get_path(key), key)
+                    if is_unverified_rewrite(_read_bound_manifest(self._get_path(key), key)):
+                        raise UnverifiedStore(
+                            "an earlier version rewrote it, and nothing proves that its rows are "
+                            "unchanged; publish that snapshot again, or see `cluster accept-store`"
+                        )
                     entry.store = open_store(self._get_path(key))
                     entry.scrubbed_at_s = time.monotonic()
                 store = entry.store
-                if self._get_verdict(store.manifest) == "refuted":
-                    raise DamagedStore(
-                        f"an earlier migration changed the rows in {store.directory}"
-                    )
                 entry.reader_count += 1
             try:
                 yield store
@@ -152,43 +142,25 @@ class StoreDirectory:
         except DamagedStore as error:
             raise StoreUnavailable(str(error)) from error
 
-    def check_dispute(self, manifest: Manifest) -> None:
-        if message := DISPUTE_MESSAGES.get(self._get_verdict(manifest)):
-            raise MigrationPending(f"{message}; start every replica, or publish it again")
+    def compute_row_checksum(self, key: StoreKey) -> bytes:
+        """Hash the rows of an unverified rewrite. Raises StoreUnavailable or MigrationPending."""
+        with self._lock_unverified_store(key) as path:
+            return unverified_stores.compute_row_checksum(path)
 
-    def get_verdict(self, key: StoreKey) -> Verdict | None:
-        """Return None if the store is not open. This does not block."""
-        store = self._get_entry(key.directory_name).store
-        return None if store is None else self._get_verdict(store.manifest)
+    def accept_store(self, key: StoreKey) -> None:
+        with self._lock_unverified_store(key) as path:
+            unverified_stores.accept_store(path)
 
-    def write_trust_marker(self, key: StoreKey, file_checksum: bytes) -> None:
-        if not self.has_trust_marker(key, file_checksum):
-            with suppress(OSError):  # The next start then needs every peer again.
-                write_private_file(self._get_path(key) / TRUST_MARKER_NAME, file_checksum)
-
-    def delete_trust_marker(self, key: StoreKey) -> None:
-        with suppress(FileNotFoundError):
-            (self._get_path(key) / TRUST_MARKER_NAME).unlink()
-            sync_path(self._get_path(key))
-
-    def has_trust_marker(self, key: StoreKey, file_checksum: bytes) -> bool:
-        with suppress(OSError):
-            return (self._get_path(key) / TRUST_MARKER_NAME).read_bytes() == file_checksum
-        return False
-
-    def get_row_checksum(self, key: StoreKey) -> RowChecksum | None:
-        """Return None until the first attempt to migrate the store ends.
-
-        The first call after that decodes every row. Raises StoreUnavailable.
-        """
+    @contextmanager
+    def _lock_unverified_store(self, key: StoreKey) -> Iterator[Path]:
+        """Yield its directory, in the current format."""
+        path = self._get_path(key)
         try:
-            manifest = _read_bound_manifest(self._get_path(key), key)
-            if manifest.format != STORE_FORMAT:
-                entry = self._get_entry(key.directory_name)
-                if not entry.migration_size_bytes and not entry.is_migration_input_damaged:
-                    return None
-                raise StoreUnavailable(f"the store still has format {manifest.format}")
-            return read_row_checksum(self._get_path(key), manifest)
+            with self._get_entry(key.directory_name).condition:
+                if not is_unverified_rewrite(_read_bound_manifest(path, key)):
+                    raise ValueError(f"the store of snapshot {key.snapshot!r} needs no acceptance")
+                self.migrate(key)
+                yield path
         except DamagedStore as error:
             raise StoreUnavailable(str(error)) from error
 
@@ -238,11 +210,7 @@ class StoreDirectory:
                 entry.close()
             entry.is_migration_input_damaged = False
             try:
-                old_manifest = read_manifest(path := self._get_path(key))
-                migrate_store(path, entry.migration_size_bytes)
-                if old_manifest.format != STORE_FORMAT and ROWS_NAME in old_manifest.files:
-                    # The new rows were compared with those of a build from the source files.
-                    self.write_trust_marker(key, get_file_checksum(read_manifest(path)))
+                migrate_store(self._get_path(key), entry.migration_size_bytes)
             except MigrationPending as error:
                 entry.migration_size_bytes = error.size_bytes
                 raise
@@ -258,18 +226,15 @@ class StoreDirectory:
                 if entry.is_migration_input_damaged:
                     return False
                 os.utime(self._get_path(key))
-            self.check_dispute(self.verify(key, is_full_read))
-        except (FileNotFoundError, StoreUnavailable, MigrationPending):
+            self.verify(key, is_full_read)
+        except (FileNotFoundError, StoreUnavailable):
             return False
         self._sync_directories()  # Its installation may have failed at this step.
         return True
 
     def list_files(self, key: StoreKey, is_full_read: bool = False) -> dict[str, int]:
         """Return the size in bytes of each file of an intact store."""
-        manifest = self.verify(key, is_full_read)
-        if self._get_verdict(manifest) == "disputed":  # Its copies would agree with each other.
-            raise StoreUnavailable(DISPUTE_MESSAGES["disputed"])
-        return get_file_sizes(self._get_path(key), manifest)
+        return get_file_sizes(self._get_path(key), self.verify(key, is_full_read))
 
     def read_chunk(self, key: StoreKey, file_name: str, offset: int, size_bytes: int) -> bytes:
         return read_file_range(self._get_path(key) / file_name, offset, size_bytes)
@@ -393,11 +358,6 @@ class StoreDirectory:
                     sync_path(self._stores_directory)
             except OSError as error:
                 raise OSError(f"cannot erase {path}: {error}") from error
-
-    def _get_verdict(self, manifest: Manifest) -> Verdict:
-        if MIGRATED_ROWS_NAME not in manifest.files:
-            return "confirmed"
-        return self.verdicts.get(get_file_checksum(manifest), self.initial_verdict)
 
     def _sync_directories(self) -> None:
         """Otherwise a power loss could remove a store that was acknowledged."""

@@ -17,7 +17,7 @@ from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.scheduler import Scheduler
 from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.server.stores import DISPUTE_MESSAGES, StoreDirectory, StoreUnavailable
+from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
 from stickystats.store.manifest import MigrationPending
 from stickystats.store.scan.splitting import CORE_COUNT
 
@@ -139,8 +139,6 @@ class DrawWorkers:
         if jobs:
             self._stores.record_scan(first.key)
             with self._stores.acquire(first.key) as store:
-                if self._stores.get_verdict(first.key) in ("pending", *DISPUTE_MESSAGES):
-                    raise MigrationPending("no peer has confirmed the migrated rows")
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
                 refused = {
                     job for job in jobs if store.misses_undotted_codes(job.unpaid_statistics)

@@ -34,8 +34,13 @@ from stickystats.store.options import LoadOptions, ignore_progress
 from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.verified_file import read_verified_file
 
-MIGRATED_ROWS_NAME = "rows-4.bin"
-_OLD_ROWS_NAMES = {ROWS_NAME, "rows-3.bin"}
+# The name of the data file records the origin of its rows, so every copy of a store has it too.
+# ROWS_NAME is a build from the source.
+MIGRATED_ROWS_NAME = "rows-verified.bin"  # A rewrite that was compared with such a build.
+UNVERIFIED_ROWS_NAME = "rows-4.bin"  # Any other rewrite: see unverified_stores.py.
+ACCEPTED_ROWS_NAME = "rows-accepted.bin"  # Such a rewrite, after the steward has accepted it.
+_UNVERIFIED_ROWS_NAMES = {"rows-3.bin", UNVERIFIED_ROWS_NAME}
+_OLD_ROWS_NAMES = {ROWS_NAME, *_UNVERIFIED_ROWS_NAMES}
 _WORK_DIRECTORY_NAME = "migration"
 _SIZE_RATIO = 1.25  # An estimate of the new file's size over the old one's.
 _REPEAT_SIZE_RATIO = 1.02  # The layout is random, so two builds differ in size.
@@ -57,6 +62,10 @@ class _AllocatedOutput(StoreOutput):
 
     def create_temporary_array(self, length: int, dtype: npt.DTypeLike) -> Array:
         return np.zeros(length, dtype)
+
+
+def is_unverified_rewrite(manifest: Manifest) -> bool:
+    return not _UNVERIFIED_ROWS_NAMES.isdisjoint(manifest.files)
 
 
 def migrate_store(directory: Path, min_size_bytes: int = 0) -> None:
@@ -81,6 +90,8 @@ class _Migration:
     def __init__(self, directory: Path, min_size_bytes: int) -> None:
         self._directory, self._work_directory = directory, directory / _WORK_DIRECTORY_NAME
         self._manifest = read_manifest(directory)
+        is_unverified = is_unverified_rewrite(self._manifest)
+        self._rows_name = UNVERIFIED_ROWS_NAME if is_unverified else MIGRATED_ROWS_NAME
         old_size_bytes = sum(file.size_bytes for file in self._manifest.files.values())
         self.size_bytes = max(int(_SIZE_RATIO * old_size_bytes), min_size_bytes)
 
@@ -91,7 +102,7 @@ class _Migration:
             self._work_directory.mkdir(mode=0o700)
             try:
                 manifest = self._check_new_store(self._write_new_store())
-                for name in (MIGRATED_ROWS_NAME, MANIFEST_NAME):
+                for name in (self._rows_name, MANIFEST_NAME):
                     (self._work_directory / name).replace(self._directory / name)
                     sync_path(self._directory)
             finally:
@@ -108,7 +119,7 @@ class _Migration:
     def _write_new_store(self) -> Table:
         """Return the old store's table."""
         manifest, work_directory = self._manifest, self._work_directory
-        with (work_directory / MIGRATED_ROWS_NAME).open("wb") as file:
+        with (work_directory / self._rows_name).open("wb") as file:
             # Replicas that share a disk would otherwise all start, and all run out of space.
             extend_file(file.fileno(), work_directory, self.size_bytes)
             table = self._read_old_table()
@@ -134,7 +145,7 @@ class _Migration:
 
     def _check_new_store(self, old_table: Table) -> Manifest:
         """Sync the new store, read it back from the device, and compare it with `old_table`."""
-        for name in (MIGRATED_ROWS_NAME, MANIFEST_NAME):
+        for name in (self._rows_name, MANIFEST_NAME):
             sync_path(self._work_directory / name)
             evict_cached_pages(self._work_directory / name)
         try:
