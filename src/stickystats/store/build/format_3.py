@@ -3,7 +3,6 @@
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from functools import partial
-from itertools import pairwise
 from typing import Protocol
 
 import msgspec
@@ -13,7 +12,7 @@ from stickystats.query.schema import Schema
 from stickystats.query.work import get_plane_count
 from stickystats.store.build.output import Array, read_array
 from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.layout import CODE_SUFFIX, Content, read_layout
+from stickystats.store.layout import CODE_SUFFIX, Content, read_layout, read_vocabulary
 from stickystats.store.manifest import Manifest
 
 _CHUNK_ROWS = 4096
@@ -70,11 +69,6 @@ class Format3Table:
             for start, stop, _, offset in self.layout.codes_columns[column_name].frequent_ranges
             if offset is not None and stop == start + CODE_SUFFIX
         }
-
-
-def read_vocabulary(content: Content, text_offsets_offset: int, code_count: int) -> list[str]:
-    offsets = read_array(content, text_offsets_offset, np.int64, 0, code_count + 1).tolist()
-    return [content[start:stop].decode() for start, stop in pairwise(offsets)]
 
 
 class _PlaneTable(Protocol):

@@ -4,10 +4,10 @@ from functools import partial
 
 import numpy as np
 
-from stickystats.store.build.format_3 import PlaneBlock, read_vocabulary
+from stickystats.store.build.format_3 import PlaneBlock
 from stickystats.store.build.ordering import ZONE_DTYPE
 from stickystats.store.build.output import Array, read_array
-from stickystats.store.layout import Content, Layout, count_chunks, read_layout
+from stickystats.store.layout import Content, Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import Manifest
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, LINE_BYTES
 
