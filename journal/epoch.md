@@ -23,7 +23,7 @@ Sites store two facts that only the coordinator can sign: its log position, and 
 
 ## Wrong guesses
 
-- **A permanent record of each commit.** A floor makes a site forget an attempt, so the first version (61d6ca8b) kept a
+- **A permanent record of each commit.** A floor makes a site forget an attempt, so the first version (commit 61d6ca8b) kept a
   record per commit, to repeat the vote and the reply. It was unnecessary once the repair ran by itself before a dataset
   opens: a floor passes only an attempt that has ended, and the repair reassembles its document from the audit trails.
 - **A sum of lost charges, measured once behind the fence.** It would have replaced the two bounds, and went for the same

@@ -17,6 +17,7 @@ from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_rollback import roll_back_site, save_site
 
 *OTHER_SITES, LAST_SITE = SITE_NAMES
 REQUEST = create_admit_command("ada", PROBE_QUERIES[:1], idempotency_key="key")
@@ -146,6 +147,16 @@ class TestDetection:
         coordinator.flush()
         assert coordinator.machine.state.epoch == position.epoch + 1
 
+    def test_limit_old_disks_in_every_group_look_like_a_reboot(self, coordinator):
+        disks = coordinator.copy_disks()
+        backups = [(site, save_site(site)) for site in coordinator.sites.values()]
+        assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[0]))
+        for site, backup in backups:
+            roll_back_site(site, backup)
+        coordinator.boot_from_disks(disks)
+        assert coordinator.machine.state.epoch == 0
+        assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
+
     def test_deposed_leaders_entry_starts_no_epoch(self, coordinator):
         position = create_status(coordinator.sites[LAST_SITE]).log_position
         coordinator.restart()
@@ -232,6 +243,17 @@ class TestOutcomes:
         drop_last_site(coordinator)
         redirect = coordinator.machine.get_release(release_id)
         assert isinstance(redirect, Redirect) and coordinator.read_document(redirect.release_id)
+
+    def test_decided_attempt_that_a_lost_drop_closed_ends_retryable(self, coordinator):
+        with coordinator.withhold_calls(Commit, LAST_SITE):
+            release_id = coordinator.apply_command(REQUEST).release_id
+            disks = coordinator.copy_disks()
+            drop_last_site(coordinator)
+        assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[1]))
+        coordinator.boot_from_disks(disks)
+        coordinator.settle_messages()
+        assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
+        assert not any(reserved for _, reserved in coordinator.get_coordinator_accounts().values())
 
 
 class TestFence:
