@@ -87,11 +87,11 @@ def test_brackets_stay_in_a_code_or_a_null_token(tmp_path):
     ]
 
 
-@pytest.mark.parametrize("marker", [".a", ".Z", "._", "character(0)", "<NULL>", "#VALUE!"])
+@pytest.mark.parametrize("marker", [".a", ".Z", "N.A.", "._", "character(0)", "<NULL>", "#VALUE!"])
 def test_marker_of_a_missing_value_is_no_code(tmp_path, marker):
-    with pytest.raises(LoadError, match="pass --null"):
+    with pytest.raises(LoadError, match=r"is not a code.*--null"):
         load_column(tmp_path, NORMALIZED, ["I10", marker])
-    assert load_column(tmp_path, PLAIN, ["I10", marker], invalid="null") == [["I10"], []]
+    assert load_column(tmp_path, NORMALIZED, ["I10", marker], invalid="null") == [["I10"], []]
 
 
 @pytest.mark.parametrize("scale", [0, 1, 2, 10])

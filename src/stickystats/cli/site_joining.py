@@ -139,6 +139,8 @@ def approve_offer(
         if approval.kind != "roster":
             options = f"--dataset {approval.dataset} --snapshot ID"
             print(f"Next: stickystats site publish {site_directory} {options} PATH...")
+        if approval.kind == "schema":
+            print("A version that only adds a code system or a pattern needs no new snapshot.")
 
 
 @app.command("roster")

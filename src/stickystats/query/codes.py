@@ -108,9 +108,9 @@ def normalize_plain_code(column: Column, text: str, is_prefix: bool = False) -> 
 def find_code_error(column: Column, text: str, is_prefix: bool = False) -> CodeError | None:
     """Return why `text`, before normalization, is not a code of `column` or a prefix of one."""
     text = text.strip()
-    if not is_prefix and is_null_token(column, text):
-        return CodeError("is not a code", may_hold_code=False)
     code = normalize_code(column, text, is_prefix)
+    if not is_prefix and any(is_null_token(column, spelling) for spelling in {text, code}):
+        return CodeError("is not a code", may_hold_code=False)
     if not _fits_pattern(column, code, is_prefix) or not _fits_system(
         column, text, code, is_prefix
     ):
