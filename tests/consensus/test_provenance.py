@@ -150,5 +150,5 @@ def test_two_diverged_replicas_do_not_exchange_the_leadership():
 
 
 def test_fixed_seeds_never_stop_a_correct_replica():
-    statistics = run_seeds(range(60))
+    statistics = run_seeds([*range(60), 1460, 2401])
     assert all(statistics[name] > 5 for name in ("wrong copies", "disputes", "isolations"))

@@ -29,6 +29,7 @@ from stickystats.consensus.messages import (
     Keepalive,
     Probe,
     ReadReply,
+    ReadRequest,
     TimeoutNow,
     decode_message,
     encode_message,
@@ -213,6 +214,8 @@ class Replica(Generic[A]):
             pass
         elif isinstance(message, TimeoutNow) and self.comparison.is_diverged:
             pass  # Two diverged replicas would otherwise pass the leadership back and forth.
+        elif isinstance(message, ReadRequest) and self.comparison.is_disputed:
+            pass  # The sender may have the disputed state, and have missed the digest that differs.
         elif isinstance(message, ApplicationMessage):
             if not self.comparison.is_suspended:
                 self.application.receive_from_replica(sender, message.payload)
