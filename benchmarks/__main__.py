@@ -11,6 +11,7 @@ DESCRIPTIONS = {
     "monitor": "one machine's CPU time, traffic and memory per release",
     "check_values": "check the values that `network --export-values` wrote",
     "partitions": "network faults, with real TCP over an emulated WAN on one machine",
+    "locations": "a coordinator in three locations: their distance, and the loss of one",
     "etcd_writes": "the same faults' effect on the writes of an etcd cluster",
     "history": "latency, memory and restarts after millions of releases",
     "coordinator": "the coordinator's CPU time and bytes per release, by stage",

@@ -22,15 +22,16 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from stickystats.cluster.layout import init_cluster
 from stickystats.cluster.processes import signal_node, spawn_node
-from stickystats.cluster.status import get_cluster_status
+from stickystats.cluster.status import Node, get_cluster_status
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.schema import load_schema
 from tests.support import ages
@@ -77,7 +78,9 @@ class Router:
     def __init__(self, options: argparse.Namespace) -> None:
         self._options = options
         self._descriptors: dict[str, int] = {}  # By host.
+        self._executors: dict[str, ThreadPoolExecutor] = {}  # One thread in each host's namespace.
         self._drain_times_s: dict[tuple[str, str], float] = {}  # By host and direction.
+        self.location_round_trip_ms = 0.0  # Between two of the coordinator's machines.
         self.remove_faults()
 
     def remove_faults(self) -> None:
@@ -94,6 +97,13 @@ class Router:
         commands = f"link set lo up\naddress add {host}/24 dev wan\nlink set wan up\n"
         subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
         self._descriptors[host] = descriptor
+
+    def start_node(self, node: Node) -> None:
+        """Start the replica in its machine's namespace."""
+        if node.host not in self._executors:
+            self._executors[node.host] = ThreadPoolExecutor(1)
+            self._executors[node.host].submit(self.enter_namespace, node.host).result()
+        self._executors[node.host].submit(spawn_node, node).result()
 
     def forward_packets(self) -> None:
         queue: list[tuple[float, int, int, bytes]] = []
@@ -121,6 +131,8 @@ class Router:
         if CLIENT_HOST not in path and (source in SITE_HOSTS) != (destination in SITE_HOSTS):
             delay_s += self._options.round_trip_ms / 2000
             loss_rate += self._options.loss_percent / 100
+        if source in COORDINATOR_HOSTS and destination in COORDINATOR_HOSTS:
+            delay_s += self.location_round_trip_ms / 2000
         now_s = time.monotonic()
         for link in zip(path, ("out", "in"), strict=True):
             queue_s = max(self._drain_times_s.get(link, 0) - now_s, 0)
@@ -203,7 +215,11 @@ def measure_case(network: Network, router: Router, case: str, options: argparse.
     )
 
 
-def run_cases(options: argparse.Namespace, directory: Path) -> None:
+@contextmanager
+def start_emulated_network(
+    options: argparse.Namespace, directory: Path
+) -> Iterator[tuple[Network, Router]]:
+    """The calling thread stays in the client's namespace."""
     schema_path, source_path = directory / "schema.toml", directory / "rows.csv"
     schema_path.write_text(ages.SCHEMA_TEXT + LARGE_COLUMN)
     source_path.write_text("id,age,day\n1,30,7\n2,40,9\n")
@@ -213,13 +229,16 @@ def run_cases(options: argparse.Namespace, directory: Path) -> None:
     router = Router(options)
     network = Network(cluster_directory, options.sites, load_schema(schema_path).dataset)
     with closing(network):
-        for host in router.conditions:  # The client's is the last.
-            router.enter_namespace(host)
-            for node in network.nodes.values():
-                if node.host == host:
-                    spawn_node(node)
+        for node in network.nodes.values():
+            router.start_node(node)
+        router.enter_namespace(CLIENT_HOST)
         threading.Thread(target=router.forward_packets, daemon=True).start()
         network.publish_all(source=source_path)
+        yield network, router
+
+
+def run_cases(options: argparse.Namespace, directory: Path) -> None:
+    with start_emulated_network(options, directory) as (network, router):
         print("warm-up:", measure_case(network, router, "none", options), flush=True)
         for case in options.cases * options.runs:
             print(measure_case(network, router, case, options), flush=True)

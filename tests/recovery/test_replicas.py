@@ -68,7 +68,6 @@ def test_replaced_coordinator_replica_serves_at_its_new_addresses(network):
     network.nodes["coordinator-r3"].config.witness_path.unlink()
     run_command(*arguments)
     network.start_node("coordinator-r3")
-    run_command("cluster", "restart", network.directory, "--allow-downtime")
     network.start_all()
     assert f"http://{api}" in network.client_config_path.read_text()
 

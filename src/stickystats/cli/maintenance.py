@@ -163,7 +163,6 @@ def replace_replica(
     print(*(f"  {path}" for path in result.changed_files), sep="\n")
     if result.node is not None:
         print(f"Copy {result.node.config_path.parent} to its new machine, and start it there.")
-    print(f"Then: stickystats cluster restart {directory} --allow-downtime")
 
 
 @app.command("reset-token")

@@ -115,7 +115,8 @@ class Client:
     def from_config(cls, path: str | os.PathLike[str] | None = None, **options: Any) -> Self:
         """Read `urls`, `token` and `ca_file` from the TOML file `path` or $STICKYSTATS_CONFIG.
 
-        `options` are the constructor's keyword arguments, and override the file.
+        `options` are the constructor's keyword arguments, and override the file. The URLs of moved
+        coordinator replicas are kept in `path` + ".moved".
         """
         path = os.environ.get(CONFIG_VARIABLE) if path is None else path
         if not path:
@@ -127,7 +128,9 @@ class Client:
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"cannot read client configuration {path}: {error}") from None
         ca_file = Path(path).parent / config.ca_file if config.ca_file else None
-        return cls(**{"urls": config.urls, "token": config.token, "ca_file": ca_file, **options})
+        client = cls(**{"urls": config.urls, "token": config.token, "ca_file": ca_file, **options})
+        client._pool.use_moved_url_file(Path(f"{Path(path).absolute()}.moved"))
+        return client
 
     def close(self) -> None:
         self._pool.close_connections()

@@ -7,10 +7,15 @@ import random
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import parse_qsl
 
 from stickystats.client.endpoint import Endpoint, ExpiredConnection, Request, Response
 from stickystats.client.errors import ApiError, ConfigurationError, Unavailable, decode_problem
 from stickystats.client.failover import Failover
+from stickystats.client.moved_replicas import MovedUrlFile
+from stickystats.runtime.config import MOVED_REPLICAS_HEADER
 
 # The allowance beyond the requested wait. It doubles after each timeout, so a slow one succeeds.
 INITIAL_RESPONSE_TIMEOUT_S = 2.0
@@ -34,12 +39,23 @@ class ConnectionPool:
         if not (token and token.isascii() and token.isprintable()):
             raise ConfigurationError("token must be a non-empty string of printable ASCII")
         self._endpoints = [Endpoint(url, ca_file) for url in urls]
-        self._preferred_index = random.randrange(len(urls))
+        self._preferred_endpoint = self._endpoints[random.randrange(len(urls))]
+        self._token, self._ca_file = token, ca_file
+        # By replica name. It is replaced and never modified, so threads need no lock.
+        self._moved_endpoints: dict[str, Endpoint] = {}
+        self._moved_header = ""  # The latest one.
+        self._moved_url_file: MovedUrlFile | None = None
         self._headers = {
             "Authorization": f"Bearer {token}",
             "Content-Type": "application/json",
             "Accept-Encoding": "zstd",
         }
+
+    def use_moved_url_file(self, path: Path) -> None:
+        """Load the URLs of moved replicas from `path`, and save those that are learned later."""
+        urls = [endpoint.url for endpoint in self._endpoints]
+        self._moved_url_file = MovedUrlFile(path, urls, self._token)
+        self._add_moved_endpoints(self._moved_url_file.read_urls())
 
     def send_request(
         self,
@@ -83,11 +99,10 @@ class ConnectionPool:
                         timeout_s = min(2 * timeout_s, MAX_RESPONSE_TIMEOUT_S)
                     failures.append((endpoint.url, response))
                     continue
+                self._learn_moved_replicas(response)
                 if response.status not in RETRYABLE_STATUSES:
                     response = failover.finish(response)
-                    self._preferred_index = self._endpoints.index(
-                        failover.faster_endpoint or endpoint
-                    )
+                    self._preferred_endpoint = failover.faster_endpoint or endpoint
                     if response.status >= 400:
                         raise _decode_error(response, has_undecided_copy)
                     return response
@@ -115,12 +130,37 @@ class ConnectionPool:
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
     def close_connections(self) -> None:
-        for endpoint in self._endpoints:
+        for endpoint in self._get_endpoint_order():
             endpoint.close_connections()
 
     def _get_endpoint_order(self) -> list[Endpoint]:
-        first_index = self._preferred_index
-        return self._endpoints[first_index:] + self._endpoints[:first_index]
+        endpoints = list(dict.fromkeys([*self._endpoints, *self._moved_endpoints.values()]))
+        preferred = self._preferred_endpoint
+        first_index = endpoints.index(preferred) if preferred in endpoints else 0
+        return endpoints[first_index:] + endpoints[:first_index]
+
+    def _learn_moved_replicas(self, response: Response) -> None:
+        """Its sender already has the token: TLS has authenticated it, or it is on loopback."""
+        header = response.headers.get(MOVED_REPLICAS_HEADER)
+        if header and header != self._moved_header:
+            self._moved_header, previous_endpoints = header, self._moved_endpoints
+            self._add_moved_endpoints(dict(parse_qsl(header)))
+            if self._moved_url_file and (endpoints := self._moved_endpoints) != previous_endpoints:
+                self._moved_url_file.write_urls(
+                    {name: item.url for name, item in endpoints.items()}
+                )
+
+    def _add_moved_endpoints(self, urls: Mapping[str, str]) -> None:
+        """A client that uses TLS verifies a learned URL with the same `ca_file`."""
+        known_endpoints = {endpoint.url: endpoint for endpoint in self._get_endpoint_order()}
+        requires_tls = any(endpoint.has_tls for endpoint in self._endpoints)
+        for name, url in urls.items():
+            with suppress(ConfigurationError):
+                endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file)
+                if endpoint.has_tls or not requires_tls:
+                    self._moved_endpoints = self._moved_endpoints | {name: endpoint}
+        for endpoint in set(known_endpoints.values()).difference(self._get_endpoint_order()):
+            endpoint.close_connections()
 
 
 def _may_take_effect(result: Response | Exception) -> bool:

@@ -59,6 +59,7 @@ class Endpoint:
         if parts.scheme == "http" and not is_loopback(parts.hostname):
             raise ConfigurationError(f"url {url!r} would send the token unencrypted; use https")
         self.url = url
+        self.has_tls = parts.scheme == "https"
         self.ready_at_s = -math.inf  # The monotonic time of the last successful probe.
         self._host = parts.hostname
         self._path_prefix = parts.path.rstrip("/")
@@ -67,7 +68,7 @@ class Endpoint:
         self._lock = threading.Lock()
         _ENDPOINTS.add(self)
         self._context: ssl.SSLContext | None = None
-        if parts.scheme == "https":
+        if self.has_tls:
             try:
                 self._context = ssl.create_default_context(cafile=ca_file)
             except OSError as error:

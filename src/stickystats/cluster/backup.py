@@ -69,6 +69,7 @@ from stickystats.runtime.files import (
     open_private_file,
     write_private_file,
 )
+from stickystats.runtime.net.addresses import get_learned_path, read_learned_addresses
 from stickystats.runtime.net.certificates import get_fingerprint
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
@@ -108,7 +109,9 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
     if config.role == "coordinator":
         addresses = get_running_addresses(group_directory)
     else:
-        fields = {"coordinators": source.config.coordinators}
+        fields = {
+            "coordinators": source.config.coordinators | read_learned_addresses(source.config)
+        }
         addresses = {node.name: fields for node in members if not get_member_pid(node)}
     description = msgspec.structs.replace(description, addresses=addresses)
     database_path = source.config.data_directory / DATABASE_NAME
@@ -222,6 +225,7 @@ def _list_files(group_directory: Path, nodes: list[Node]) -> list[Path]:
     """Return the files that the configuration names. A steward's other files stay out."""
     files = {group_directory / GROUP_CONFIG_NAME, group_directory / AUTHORITY_KEY_NAME}
     files.update(node.config_path for node in nodes)
+    files.update(filter(is_present, (get_learned_path(node.config) for node in nodes)))
     for directory in {file.parent for file in files}:
         paths = directory.iterdir()
         files.update(it for it in paths if it.suffix == LIST_SUFFIX or it.name == SUPERSEDED_NAME)

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from stickystats.cluster.credentials import renew_certificates, revoke_superseded
 from stickystats.cluster.groups import create_missing_replica, create_witness_path
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
-from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.status import (
     Node,
     StatusClient,
@@ -139,11 +138,11 @@ async def _check_saved_peers(group_directory: Path, replaced_name: str) -> None:
 
 
 async def _update_remote_replicas(group_directory: Path, name: str, address: str) -> dict[str, str]:
-    """Have each replica that runs on another machine save the new `address` of `name`."""
+    """Have each running replica save and dial the new `address` of `name`."""
     failures = {}
     async with StatusClient() as client:
         for node in list_members(group_directory):
-            if node.name == name or get_node_pid(node.config_path) is not None:
+            if node.name == name:
                 continue
             try:
                 await client.call(node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address)))
@@ -169,6 +168,7 @@ def _move_config(config: NodeConfig, addresses: Addresses) -> NodeConfig:
         peers=config.peers | {config.name: addresses.group},
         site_address=addresses.site or replace_host(config.site_address, host),
         api_address=addresses.api or replace_host(config.api_address, host),
+        has_moved=True if config.role == "coordinator" else None,
         witness_path=create_witness_path(config.name, config.witness_path.parent),
     )
 

@@ -16,6 +16,8 @@ CONFIG_FORMAT = 1
 COORDINATOR_GROUP = "coordinator"
 NODE_CONFIG_NAME = "node.toml"
 GROUP_CONFIG_NAME = "group.toml"
+# An API response header: `NAME=URL` of each moved coordinator replica, as in a query string.
+MOVED_REPLICAS_HEADER = "Moved-Replicas"
 STAGING_NAME = ".incomplete"
 MOVED_LIST_NAME = "moved"  # While STAGING_NAME has it, the entries that it lists are incomplete.
 
@@ -60,6 +62,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     api_address: str | None = None
     api_certificate_file: Path | None = None
     api_key_file: Path | None = None
+    has_moved: bool | None = (
+        None  # Set by `cluster replace`: sites and clients learn its addresses.
+    )
 
     def __post_init__(self) -> None:
         if self.name not in self.peers:
@@ -74,6 +79,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         for address in (*self.peers.values(), *self.coordinators.values(), *listen_addresses):
             parse_address(address)
         check_proxy(self.proxy)
+
+    def format_api_origin(self) -> str:
+        """Return the origin as a browser writes it: in lower case, without a default port."""
+        scheme, default_port = ("https", 443) if self.api_certificate_file else ("http", 80)
+        return f"{scheme}://{self.api_address}".lower().removesuffix(f":{default_port}")
 
     def get_bind_address(self, address: str) -> tuple[str, int]:
         """Return the (host, port) to listen on for the advertised `address`."""

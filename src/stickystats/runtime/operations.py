@@ -182,7 +182,7 @@ class OperationsServer:
             raise RpcError(str(error)) from error
 
     async def _move_peer(self, payload: bytes) -> bytes:
-        """Save a peer's new address for the next boot. `payload` has its name and that address."""
+        """Save a peer's new address, and dial it. `payload` has its name and that address."""
         name, address = msgspec.msgpack.decode(payload, type=tuple[str, str])
         try:
             config = load_node_config(path := self._lifecycle.config_path)
@@ -191,6 +191,7 @@ class OperationsServer:
                 raise ValueError(f"{config.name} has no peer {name!r}")
             changes = {field: addresses | {name: address}}
             write_config(path, msgspec.structs.replace(config, **changes))
+            self._transport.addresses.set_address(name, address)
         except (ValueError, OSError) as error:
             raise RpcError(str(error)) from error
         return await self._get_status(b"")

@@ -2,6 +2,7 @@
 
 import logging
 from hashlib import sha256
+from urllib.parse import urlencode
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.api.authentication import Authenticator
@@ -30,6 +31,7 @@ from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.commands import RecordOutcome
 from stickystats.coordinator.state.model import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge
+from stickystats.runtime.config import MOVED_REPLICAS_HEADER
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.pool import WorkerError, WorkerPool
 
@@ -67,6 +69,7 @@ class Router:
         self, backend: Backend, transport: Transport, pool: WorkerPool, index: CatalogueIndex
     ) -> None:
         self._backend = backend
+        self._moves = transport.addresses.moves
         authenticator = self._authenticator = Authenticator(backend)
         queues = AnalystQueues(pool)
         parser, waiting_sites = BodyParser(backend, queues), WaitingSites(backend, transport)
@@ -84,6 +87,14 @@ class Router:
         }
 
     async def handle_call(self, call: ApiCall) -> ApiResponse:
+        response = await self._answer_with_body_cache(call)
+        if self._moves:
+            urls = {name: move.api_origin for name, move in sorted(self._moves.items())}
+            header = {MOVED_REPLICAS_HEADER: urlencode(urls, safe=":/")}
+            response.headers = {**response.headers, **header}
+        return response
+
+    async def _answer_with_body_cache(self, call: ApiCall) -> ApiResponse:
         if not isinstance(call, ApiRequest) or not call.body:
             return await self._answer_call(call)
         digest, size_bytes = sha256(call.body).digest(), len(call.body)

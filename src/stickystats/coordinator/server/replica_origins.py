@@ -17,12 +17,6 @@ FILE_NAME = "replica-origins.json"
 _decode_origins = msgspec.json.Decoder(dict[str, str]).decode
 
 
-def format_origin(config: NodeConfig) -> str:
-    """Return the API's origin as a browser writes it: in lower case, without a default port."""
-    scheme, default_port = ("https", 443) if config.api_certificate_file else ("http", 80)
-    return f"{scheme}://{config.api_address}".lower().removesuffix(f":{default_port}")
-
-
 class ReplicaOrigins:
     """An unreachable replica keeps its last origin, also over a restart: its pages may be open."""
 
@@ -31,7 +25,7 @@ class ReplicaOrigins:
         self._transport = transport
         self._has_reply = asyncio.Event()
         self._path = config.data_directory / FILE_NAME
-        self._origins = {config.name: format_origin(config)}
+        self._origins = {config.name: config.format_api_origin()}
         with suppress(OSError, ValueError):  # The peers supply what a missing or damaged file had.
             self._add_missing_origins(_decode_origins(self._path.read_bytes()))
         transport.register_method(METHOD, self._handle_call)

@@ -25,6 +25,7 @@ from stickystats.runtime.config import (
     parse_address,
 )
 from stickystats.runtime.net import congestion
+from stickystats.runtime.net.addresses import MOVES_FRAME_PREFIX, AddressBook
 from stickystats.runtime.net.connection import (
     ADMIN_NAME,
     Channel,
@@ -79,6 +80,7 @@ def _schedule_close(connection: Connection, reason: str) -> None:
 class Transport:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
+        self.addresses = AddressBook(config)
         self._listener: Listener
         self._links: dict[Peer, Connection] = {}
         self._replica_peers = {name: Peer(config.group, name) for name in config.peers}
@@ -108,7 +110,7 @@ class Transport:
         self.register_method(READ_LISTS_METHOD, self._list_recovery.read_lists)
 
     def create_rpc_client(self) -> RpcClient:
-        client = RpcClient(self._config.group, self._config.peers, self._group_context)
+        client = RpcClient(self._config.group, self.addresses.peers, self._group_context)
         client.is_revoked = self.trust.is_revoked
         return client
 
@@ -126,12 +128,9 @@ class Transport:
         if config.site_address and self._site_port:
             await self._site_port.bind(await self._bind_socket(config.site_address))
             self._tasks.start_task(self._site_port.serve())
-        for name, address in config.peers.items():
+        for name, peer in self._replica_peers.items():
             if name > config.name:
-                peer = self._replica_peers[name]
-                self._tasks.start_task(
-                    self._maintain_link(peer, address, self._group_context, None)
-                )
+                self._tasks.start_task(self._maintain_link(peer, self._group_context, None))
         if config.coordinators:
             context = create_tls_context(
                 config.certificate_file,
@@ -139,9 +138,9 @@ class Transport:
                 config.coordinator_authority_file,
                 is_server=False,
             )
-            for name, address in config.coordinators.items():
+            for name in config.coordinators:
                 peer = Peer(COORDINATOR_GROUP, name)
-                self._tasks.start_task(self._maintain_link(peer, address, context, config.proxy))
+                self._tasks.start_task(self._maintain_link(peer, context, config.proxy))
 
     def close(self) -> None:
         """Close everything, with no further listener callbacks."""
@@ -276,6 +275,13 @@ class Transport:
         for frame in self.trust.create_revocation_frames(peer.group, groups):
             self.send_to_peer(peer, frame)
 
+    def _receive_moves(self, sender: Peer, frame: bytes) -> None:
+        is_coordinator = sender.group == COORDINATOR_GROUP
+        if is_coordinator and self.addresses.receive_frame(sender.replica, frame):
+            frame = self.addresses.create_frame()
+            for peer in self.get_connected_peers():
+                self.send_to_peer(peer, frame)
+
     async def _report_connections(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(self.get_connected_peers())
 
@@ -307,9 +313,7 @@ class Transport:
     def _create_inbound_connection(self, authorize: Callable[[Connection], None]) -> Connection:
         return Connection(partial(self._authorize_inbound, authorize))
 
-    async def _maintain_link(
-        self, peer: Peer, address: str, context: ssl.SSLContext, proxy: str | None
-    ) -> None:
+    async def _maintain_link(self, peer: Peer, context: ssl.SSLContext, proxy: str | None) -> None:
         channel: Channel = "replica" if peer.group == self._config.group else "peer"
         closed = asyncio.Event()
         loop = asyncio.get_running_loop()
@@ -319,8 +323,11 @@ class Transport:
             self._check_revocation(connection)
             self._attach_link(connection, closed.set)
 
-        retry_s, last_reason = MIN_RETRY_S, ""
+        retry_s, failure_count = MIN_RETRY_S, 0
+        last_reasons: dict[str, str] = {}  # By address.
         while True:
+            candidates = self.addresses.list_candidates(peer)
+            address = candidates[failure_count % len(candidates)]
             closed.clear()
             max_retry_s = MAX_RETRY_S
             try:
@@ -331,14 +338,15 @@ class Transport:
                 connected_at = loop.time()
                 # A proxy's kernel answers TCP keepalives although the tunnel's far side is lost.
                 await (connection.close_if_silent(closed) if channel == "peer" else closed.wait())
-                last_reason = ""
+                last_reasons.clear()
                 if loop.time() - connected_at > MAX_HANDSHAKE_RETRY_S:
                     retry_s = MIN_RETRY_S
             except OSError as error:
+                failure_count += 1
                 if isinstance(error, HandshakeError | ConnectionResetError):
                     max_retry_s = MAX_HANDSHAKE_RETRY_S
-                if (reason := str(error) or type(error).__name__) != last_reason:
-                    last_reason = reason
+                if (reason := str(error) or type(error).__name__) != last_reasons.get(address):
+                    last_reasons[address] = reason
                     extra = {"replica": peer.replica, "address": address, "reason": reason}
                     logger.info("cannot connect; retrying", extra=extra)
             retry_s = min(retry_s, max_retry_s)
@@ -405,6 +413,8 @@ class Transport:
         def receive_frame(frame: bytes) -> None:
             if frame.startswith(REVOCATION_FRAME_PREFIX):
                 self._receive_revocations(peer, frame)
+            elif frame.startswith(MOVES_FRAME_PREFIX):
+                self._receive_moves(peer, frame)
             elif not frame.startswith(congestion.WARM_UP_PREFIX):
                 deliver(frame)
 
@@ -415,6 +425,8 @@ class Transport:
             connection.on_close = remove_link
             logger.info("connected", extra=extra)
             self._send_revocations(peer, self.trust.revocations.lists)
+            if self.addresses.moves:
+                self.send_to_peer(peer, self.addresses.create_frame())
             if connection.channel == "peer" and self._site_port:
                 # The receiver discards padding, of any size.
                 connection.repeat_keepalive(partial(connection.send, congestion.WARM_UP_PREFIX))
@@ -422,6 +434,8 @@ class Transport:
 
         def remove_link() -> None:
             del self._links[peer]
+            if connection.channel == "replica":
+                self.addresses.moves.pop(peer.replica, None)
             self._congested.discard(peer)
             if on_close:
                 on_close()

@@ -46,10 +46,10 @@ class DocumentSender:
             restart_bbr(stream)
         # The stored form is one Zstandard frame, which such a client gets as it is.
         is_compressed = _accepts_zstd(request)
-        if response.body and is_compressed:
-            return web.Response(body=response.body, headers=_ZSTD_HEADERS)
+        headers = {**response.headers, **(_ZSTD_HEADERS if is_compressed else _HEADERS)}
         if response.body:
-            return web.Response(body=expand_document(response.body), headers=_HEADERS)
+            body = response.body if is_compressed else expand_document(response.body)
+            return web.Response(body=body, headers=headers)
         deadline_s = asyncio.get_running_loop().time() + QUEUE_TIMEOUT_S
         key, analyst = (response.release_id, is_compressed), response.limited_analyst
         while key not in self._transfers:
@@ -63,7 +63,7 @@ class DocumentSender:
         transfer.reader_count += 1
         try:
             await asyncio.wait([transfer.document])
-            return await _stream_document(request, transfer.document.result(), is_compressed)
+            return await _stream_document(request, transfer.document.result(), headers)
         finally:
             transfer.reader_count -= 1
             if not transfer.reader_count:
@@ -99,9 +99,9 @@ def _accepts_zstd(request: web.Request) -> bool:
 
 
 async def _stream_document(
-    request: web.Request, document: bytes, is_compressed: bool
+    request: web.Request, document: bytes, headers: dict[str, str]
 ) -> web.StreamResponse:
-    response = web.StreamResponse(headers=_ZSTD_HEADERS if is_compressed else _HEADERS)
+    response = web.StreamResponse(headers=headers)
     response.content_length = len(document)
     await response.prepare(request)
     view = memoryview(b"" if request.method == "HEAD" else document)
