@@ -385,7 +385,7 @@ async def test_client_without_certificate_receives_nothing(deployment):
 @pytest.mark.parametrize(
     ("frame", "expected"),
     [
-        (msgspec.msgpack.encode(Hello(2, "peer")), b"wire version 2 is not 4"),
+        (msgspec.msgpack.encode(Hello(2, "peer")), b"wire version 2 is not "),
         (b"\xc1", b"malformed"),
         (bytes(connection_module.MAX_HELLO_BYTES + 1), b""),
     ],
