@@ -125,7 +125,8 @@ def test_reference_selects_the_identifier_of_the_table_itself(tmp_path, target):
     assert load_query(tmp_path, "FROM visits JOIN t ON visit = number", files, inputs) == [3]
 
 
-def test_fhir_references_need_a_pattern(tmp_path):
+@pytest.mark.parametrize("declaration", [IDENTIFIER, REFERENCE])
+def test_fhir_references_need_a_pattern(tmp_path, declaration):
     key = uuid.uuid5(uuid.NAMESPACE_OID, "1")
     files = {
         "person.csv": f"id\n{key}\n",
@@ -133,7 +134,7 @@ def test_fhir_references_need_a_pattern(tmp_path):
     }
     sql = "SELECT 1 AS id, count(*) AS x FROM person JOIN t ON subject = person.id"
     with pytest.raises(LoadError, match=r"row 2 .*column 'subject'.*pattern"):
-        load_query(tmp_path, sql, files, PERSON + format_table("t", subject=IDENTIFIER))
+        load_query(tmp_path, sql, files, PERSON + format_table("t", subject=declaration))
     inputs = PERSON + format_table("t", subject=f"{REFERENCE}, pattern = '{REFERENCE_PATTERN}'")
     assert load_query(tmp_path, sql, files, inputs) == [3]
 

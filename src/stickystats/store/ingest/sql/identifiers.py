@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 import duckdb
+import pyarrow as pa
 
 from stickystats.store.ingest import key_formats
 from stickystats.store.ingest.problems import MAX_EXAMPLES, Problem, quote_value
@@ -70,11 +71,16 @@ def _find_dangling_values(
         return
     value, (source_index, record_index), _, total_count = rows[0]
     kind = f"{DANGLING_REFERENCE} {'.'.join(column.references or ())}, which this column references"
+    fix = (
+        "export both tables completely and with one spelling of the identifier, or if the query "
+        "is meant to handle such rows, remove `references`"
+    )
+    if pattern := key_formats.suggest_pattern(pa.array([text for text, *_ in rows])):
+        fix = f"a value is a reference, not an id; to extract ids, declare pattern = '{pattern}'"
     yield Problem(
         column.name,
         kind,
-        f"{quote_value(value)} {kind}; export both tables completely and with one spelling of the "
-        "identifier, or if the query is meant to handle such rows, remove `references`",
+        f"{quote_value(value)} {kind}; {fix}",
         total_count,
         Counter({text: count for text, _, count, _ in rows}),
         record_index,

@@ -233,6 +233,7 @@ class SqlSource(Source):
                     "any option of read_csv with --delimiter, --encoding, --null or --date-order."
                 )
             elif isinstance(error, duckdb.OutOfMemoryException):
+                message = message.partition("\n")[0]  # The rest advises settings that are locked.
                 message += "\nThe query gets half of --memory-limit; pass a higher one."
             elif _UNKNOWN_NAME.search(message):
                 message += f"\n{self._describe_inputs()}"

@@ -141,8 +141,11 @@ def _iterate_tasks(
             inferred = infer_conventions(source, domains, all_domains, options)
             converters = {}
             for column in present:
-                declared = get_declared_conventions(column.name, None, options)
-                conventions = inferred[column.domain] if column.domain else declared
+                conventions = (
+                    inferred[column.domain]
+                    if column.domain
+                    else get_declared_conventions(column.name, None, options)
+                )
                 converters[column.name] = create_converter(column, conventions, options, cache_size)
             label_values = _get_label_values(source, present, headers, options)
             read_names = list(dict.fromkeys([*headers.values(), *label_values]))
