@@ -18,11 +18,11 @@ _AGGREGATES = {"only": min, "min": min, "max": max, "sum": sum}
 
 def evaluate_outputs(outputs, schema, patient):
     """Return each output's value, or its list of events."""
-    evaluator = _Evaluator(schema, patient)
+    evaluator = Evaluator(schema, patient)
     return [evaluator.evaluate_node(node, None) for node in outputs]
 
 
-class _Evaluator:
+class Evaluator:
     def __init__(self, schema, patient):
         self.schema = schema
         self.patient = patient

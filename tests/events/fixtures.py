@@ -97,6 +97,16 @@ DEFINITIONS = {
     "WHERE c.start BETWEEN entry.start - 365 AND entry.start)",
     "baseline": "last(labs[hba1c] m WHERE m.value IS NOT NULL AND m.start < entry.start).value",
 }
+# Replacements in fuzzed JSON.
+JSON_VALUES = [None, True, -1, 0, 1, 13, 2**63 - 1, 2**64, 0.5, "", "end", "\0", [], [0], {}]
+
+
+def list_slots(container):
+    """Return each (container, key) pair inside a JSON value."""
+    if not isinstance(container, dict | list):
+        return []
+    keys = container if isinstance(container, dict) else range(len(container))
+    return [slot for key in keys for slot in [(container, key), *list_slots(container[key])]]
 
 
 def encode_text(

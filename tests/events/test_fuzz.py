@@ -12,7 +12,7 @@ from stickystats.query.events.graph import Graph
 from stickystats.query.events.nodes import list_nodes
 from stickystats.query.events.rendering import render_form
 from stickystats.query.tokens import tokenize_where
-from tests.events.fixtures import VOCABULARY, encode_text, evaluate_form
+from tests.events.fixtures import JSON_VALUES, VOCABULARY, encode_text, evaluate_form, list_slots
 from tests.events.generator import (
     ExpressionGenerator,
     generate_form,
@@ -78,7 +78,6 @@ TOKENS = [
         "9223372036854775807",
     ],
 ]
-JSON_VALUES = [None, True, -1, 0, 1, 13, 2**63 - 1, 2**64, 0.5, "", "end", "\0", [], [0], {}]
 with_seeds = pytest.mark.parametrize("seed", range(4))
 
 
@@ -97,14 +96,6 @@ def check_accepted_form(encoded, schema, patients):
 def list_forms(schema, seed):
     forms = [generate_form(schema, 40 * seed + index)[1] for index in range(40)]
     return list(filter(None, forms))
-
-
-def list_slots(container):
-    """Return each (container, key) pair inside a JSON value."""
-    if not isinstance(container, dict | list):
-        return []
-    keys = container if isinstance(container, dict) else range(len(container))
-    return [slot for key in keys for slot in [(container, key), *list_slots(container[key])]]
 
 
 @with_seeds

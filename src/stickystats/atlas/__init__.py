@@ -1,0 +1,1 @@
+"""Translates ATLAS cohort definitions to the event language, with the meaning of Circe's SQL."""

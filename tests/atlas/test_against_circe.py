@@ -1,0 +1,71 @@
+"""Imported definitions give the persons, start dates and end dates of Circe's SQL."""
+
+import pytest
+
+pytest.importorskip("duckcdm")
+
+from stickystats.atlas.domains import DEMOGRAPHIC_ATTRIBUTES, DOMAINS
+from tests.atlas.circe import compare_definition
+from tests.atlas.definitions import (
+    DefinitionGenerator,
+    build_count,
+    build_definition,
+    build_group,
+    list_supported_fields,
+)
+
+PERSON_COUNT = 60
+# Each entry date is then an era of its own, so no era hides a wrongly selected event.
+ONE_DAY = {"DateOffset": {"DateField": "StartDate", "Offset": 0}}
+
+
+def check_definitions(definitions):
+    non_empty_count = 0
+    for seed, definition in enumerate(definitions):
+        comparison = compare_definition(definition, PERSON_COUNT, seed)
+        assert not comparison.differing_ids, definition
+        non_empty_count += comparison.person_count > 0
+    assert non_empty_count > len(definitions) / 2
+
+
+@pytest.mark.parametrize("domain_name", DOMAINS)
+def test_each_attribute(domain_name):
+    generator = DefinitionGenerator(domain_name)
+    criteria = [
+        {domain_name: generator.generate_fields({name: attribute}, 1)}
+        for name, attribute in list_supported_fields(domain_name).items()
+    ]
+    check_definitions([build_definition(criterion, EndStrategy=ONE_DAY) for criterion in criteria])
+
+
+def test_each_demographic_attribute():
+    generator = DefinitionGenerator(0)
+    groups = [
+        build_group(DemographicCriteriaList=[generator.generate_fields({name: attribute}, 1)])
+        for name, attribute in DEMOGRAPHIC_ATTRIBUTES.items()
+    ]
+    check_definitions(
+        [build_definition({"DrugEra": {}}, AdditionalCriteria=item) for item in groups]
+    )
+
+
+@pytest.mark.parametrize(
+    ("domain_name", "columns"),
+    [
+        ("DrugExposure", "DAYS_SUPPLY QUANTITY REFILLS VISIT_ID DOMAIN_CONCEPT"),
+        ("DrugEra", "ERA_OCCURRENCES GAP_DAYS START_DATE END_DATE"),
+        ("DoseEra", "UNIT VALUE_AS_NUMBER"),
+        ("Measurement", "VALUE_AS_NUMBER RANGE_LOW RANGE_HIGH"),
+    ],
+)
+def test_each_counted_column(domain_name, columns):
+    definitions = []
+    for column in columns.split():
+        occurrence = {"Type": 0, "Count": 2, "IsDistinct": True, "CountColumn": column}
+        group = build_group(build_count({domain_name: {"CodesetId": 1}}, Occurrence=occurrence))
+        definitions.append(build_definition({"ObservationPeriod": {}}, AdditionalCriteria=group))
+    check_definitions(definitions)
+
+
+def test_random_definitions():
+    check_definitions([DefinitionGenerator(seed).generate_definition() for seed in range(40)])
