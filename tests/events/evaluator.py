@@ -138,8 +138,8 @@ def _test_condition(operation, value, *others):
             return any(code in others[0] for code in codes) != negated
         case _ if value is None:
             return operation.null
-        case ops.InValues(values):
-            return value in values
+        case ops.InValues(values, negated):
+            return (value in values) != negated
     return any(
         (low is None or low <= value) and (high is None or value <= high)
         for low, high in operation.ranges

@@ -5,8 +5,12 @@ from hashlib import sha256
 import pytest
 
 from stickystats.query.events.codec import decode_form
+from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.rendering import render_form
+from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.normal_form import Normalizer
+from stickystats.query.predicate import iterate_leaves
 from tests.events.fixtures import (
     DEFINITIONS,
     SCHEMA,
@@ -19,6 +23,10 @@ from tests.events.fixtures import (
 WINDOW = "exists(drugs a WHERE exists(conditions b WHERE {}))"
 # Each group has one form. Its key is the start of that form's SHA-256.
 GROUPS = {
+    "1b97b6635566d5a2": [
+        "count(labs m WHERE m.flag IS NOT NULL)",
+        "count(labs m WHERE m.flag <> 'low' OR m.flag = 'low')",
+    ],
     "a6c2e169224b7a8e": [
         "exists(labs)",
         "count(LABS) >= 1",
@@ -62,7 +70,7 @@ GROUPS = {
         "last(eras(drugs x FROM 1 + x.start UNTIL least(death_date, x.end + 3 * 10), 7.0)).end",
     ],
     "d819c5916ec91e70": ["(baseline + 1) * 0.50 / 3", "(0.5 + 1 / 2 * baseline) / (1 + 2)"],
-    "966a32f3231201f8": [
+    "c47cc92cdb71d7cb": [
         "if(sex <> 'male' AND smoker, baseline * year(entry.start), NULL)",
         "if((NOT smoker OR sex = 'male') IS NOT FALSE, NULL, year(entry.start) * baseline)",
     ],
@@ -105,7 +113,26 @@ def test_form_ignores_names_and_unused_definitions():
 def test_form_survives_a_schema_extension(texts):
     text = SCHEMA_TEXT.replace("[columns]", 'max_events = 9\n[columns]\nz = { type = "boolean" }')
     text = text.replace("[events.labs]", '[events.labs]\nabnormal = { type = "boolean" }')
+    text = text.replace('"female"]', '"female", "other"]').replace('"high"]', '"high", "normal"]')
     assert encode_text(texts[0], schema=parse_event_schema(text)) == encode_text(texts[0])
+
+
+def test_filter_on_events_is_a_predicate_on_derived_columns():
+    compiler = Compiler(Graph(SCHEMA), {}, {"a": "exists(labs)", "b": "first(labs).flag <> 'low'"})
+    converter = compiler.converter
+    normalizer = Normalizer(converter.simplifier, CURRENT_FORM_VERSION)
+    first, second = (
+        normalizer.normalize_predicate(compiler.compile_predicate(text), None)
+        for text in ("a AND b OR NOT a AND smoker", "(a OR smoker) AND (NOT a OR b)")
+    )
+    assert first == second
+    leaves = {
+        converter.nodes_by_column[leaf.column]: leaf
+        for leaf in iterate_leaves(converter.simplifier.name_categories(first))
+    }
+    count, flag, smoker = map(compiler.compile_value, ("count(labs)", "first(labs).flag", "smoker"))
+    assert leaves.keys() == {count, flag, smoker}
+    assert (leaves[flag].values, leaves[smoker].column) == (("high",), "smoker")
 
 
 def test_rendering_is_a_request():

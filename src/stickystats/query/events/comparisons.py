@@ -56,12 +56,12 @@ class ComparisonBuilder:
         assert isinstance(literal, Value)
         if isinstance(subject, Value):
             return Logical(build_comparison(subject, symbol, literal))
-        if subject.value_type.type == "code":
+        if subject.value_type.type == "code" or symbol in ("=", "<>"):
             _check_equality(symbol, subject.value_type)
             test = self.build_list_test(subject, [literal])
             return test if symbol == "=" else test.negate()
         column = _remove_bounds(subject.value_type)
-        self._graph.add_steps(0 if symbol in ("=", "<>") else len(column.values))
+        self._graph.add_steps(len(column.values))
         if subject is left:
             return self._apply_test(subject, build_comparison(column, symbol, literal))
         return self._apply_test(subject, build_comparison(literal, symbol, column))

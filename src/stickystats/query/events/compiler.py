@@ -93,11 +93,13 @@ class Compiler:
 
     def compile_condition(self, text: str) -> Node:
         """Return whether `text` is true, which is never null."""
-        return self.converter.convert_predicate(self.compile_predicate(text))
+        return self.converter.build_condition(
+            self._compile_text(text, self._terms.convert_to_logical)
+        )
 
     def compile_predicate(self, text: str) -> Predicate:
         """As `PredicateBuilder.build_predicate`, on the columns of `converter.schema`."""
-        return self.converter.simplify_term(
+        return self.converter.build_row_predicate(
             self._compile_text(text, self._terms.convert_to_logical)
         )
 

@@ -205,9 +205,13 @@ class InRanges(_Operation, frozen=True, tag="in_ranges"):
 
 
 class InValues(_Operation, frozen=True, tag="in_values"):
-    """(category): the condition that it is one of the sorted `values`, or `null` for a null."""
+    """(category): the condition that it is one of the sorted `values`, or `null` for a null.
+
+    If `negated`, it must be none of them.
+    """
 
     values: tuple[str, ...] = ()
+    negated: bool = False
     null: bool = False
 
 

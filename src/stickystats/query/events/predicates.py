@@ -3,6 +3,9 @@
 Each tested value becomes a derived column, named by its digest, so a condition is an ordinary
 predicate. A patient's column keeps its name, so a condition without events keeps its identity. A
 `code` becomes a `codes` column that holds one code, or none for null.
+
+In a form, a category has one more value, which stands for those that a schema extension may append.
+So `x <> 'a'` keeps its form after an extension, and `query/restriction.py` need not rewrite forms.
 """
 
 from typing import NamedTuple
@@ -20,6 +23,7 @@ from stickystats.query.events.tables import DATE_COLUMNS
 from stickystats.query.events.value_types import ORDERED_TYPES
 from stickystats.query.predicate import Predicate
 from stickystats.query.schema import Column, Schema
+from stickystats.query.sets import Leaf, build_range_set, complement_values, overlaps_range
 from stickystats.query.simplify import Simplifier
 
 DERIVED_PREFIX = "#"  # No declared column's name has this character.
@@ -53,15 +57,20 @@ class PredicateConverter:
         self.schema = DerivedSchema(patients.dataset, patients.key, patients.columns)
         self.simplifier = Simplifier(self.schema, max_step_count)
         self.nodes_by_column: dict[str, Node] = {}
-        self._columns_by_node: dict[Node, Column] = {}
+        self._columns_by_node: dict[tuple[Node, bool], Column] = {}
 
-    def declare_column(self, node: Node) -> Column:
-        if (column := self._columns_by_node.get(node)) is None:
-            column = node.value_type
-            if not isinstance(node.operation, ops.PatientColumn):
-                column = replace(_get_domain(node), name=DERIVED_PREFIX + node.digest.hex())
+    def declare_column(self, node: Node, is_extensible: bool = True) -> Column:
+        """Without `is_extensible`, a category has its declared values only."""
+        if (column := self._columns_by_node.get((node, is_extensible))) is None:
+            column, name = node.value_type, DERIVED_PREFIX + node.digest.hex()
+            if is_extensible and column.type == "category":
+                column = replace(column, name=f"{name}+", maximum=len(column.values))
+            elif not isinstance(node.operation, ops.PatientColumn):
+                column = replace(_get_domain(node), name=name)
+            if column is not node.value_type:
                 self.schema.derived_columns[column.name] = column
-            self._columns_by_node[node], self.nodes_by_column[column.name] = column, node
+            self._columns_by_node[node, is_extensible] = column
+            self.nodes_by_column[column.name] = node
         return column
 
     def join_terms(self, terms: list[Logical], is_conjunction: bool) -> Logical:
@@ -75,15 +84,16 @@ class PredicateConverter:
         if truth_value is None:
             tests = [self.build_truth_test(term, value) for value in (True, False)]
             return self.join_terms(tests, is_conjunction=False).negate()
-        self.graph.add_steps(term.size)
-        check_depth(matches := term.condition[not truth_value])
+        matches = self._check_term(term if truth_value else term.negate())
         return Logical(Condition(matches, self.simplifier.negate_predicate(matches)), term.size)
 
     def simplify_term(self, term: Logical) -> Predicate:
         """Return where `term` is true. Category leaves still hold indexes."""
-        self.graph.add_steps(term.size)
-        check_depth(term.condition.when_true)
-        return self.simplifier.simplify_predicate(term.condition.when_true)
+        return self.simplifier.simplify_predicate(self._check_term(term))
+
+    def build_row_predicate(self, term: Logical) -> Predicate:
+        """As `simplify_term`, for a statistic's `where` or case instead of for a form."""
+        return self.simplifier.simplify_predicate(self._restrict_categories(self._check_term(term)))
 
     def build_condition(self, term: Logical) -> Node:
         return self.convert_predicate(self.simplify_term(term))
@@ -104,23 +114,30 @@ class PredicateConverter:
         return self.graph.add_node(ops.If(), is_known, self.build_boolean(is_true))
 
     def convert_predicate(self, predicate: Predicate) -> Node:
-        """`predicate` is simplified."""
+        """`predicate` is a result of `simplify_term`, or a conjunction of such results' terms."""
         add_node = self.graph.add_node
         if isinstance(predicate, predicates.Constant):
             return add_node(ops.Scalar("boolean", int(predicate.value)))
         if isinstance(predicate, predicates.Compound):
             operation = ops.And() if isinstance(predicate, predicates.And) else ops.Or()
             return add_node(operation, *map(self.convert_predicate, predicate.terms))
-        subject = self.nodes_by_column[predicate.column]
-        leaf = self.simplifier.name_categories(predicate)
-        if isinstance(leaf, predicates.CategorySet):
-            return add_node(ops.InValues(leaf.values, leaf.includes_null), subject)
+        assert isinstance(predicate, Leaf)
+        return self._convert_leaf(predicate, self.nodes_by_column[predicate.column])
+
+    def _convert_leaf(self, leaf: Leaf, subject: Node) -> Node:
+        add_node = self.graph.add_node
         if isinstance(leaf, predicates.HasCode):
             expression = SetExpression(leaf.codes, leaf.prefixes)
             digest = self.graph.expander.expand_set(None, expression).digest
             code_set = add_node(ops.CodeSet(expression, digest))
             return add_node(ops.HasCode(leaf.negated), subject, code_set)
-        assert isinstance(leaf, predicates.RangeSet)
+        if leaf.type == "category":
+            column = self.schema.get_column(leaf.column)
+            if is_negated := overlaps_range(leaf, column.maximum, column.maximum):
+                leaf = complement_values(column, leaf, leaf.includes_null)
+            named = self.simplifier.name_categories(leaf)
+            assert isinstance(named, predicates.CategorySet)
+            return add_node(ops.InValues(named.values, is_negated, leaf.includes_null), subject)
         if isinstance(subject.operation, ops.HasCode):
             is_negated = subject.operation.negated != (leaf.ranges == ((0, 0),))
             return add_node(ops.HasCode(is_negated), *subject.operands)
@@ -130,6 +147,21 @@ class PredicateConverter:
             for low, high in leaf.ranges
         ]
         return add_node(ops.InRanges(tuple(ranges), leaf.includes_null), subject)
+
+    def _check_term(self, term: Logical) -> Predicate:
+        """Return where `term` is true, after bounding the work and depth of a pass over that."""
+        self.graph.add_steps(term.size)
+        check_depth(term.condition.when_true)
+        return term.condition.when_true
+
+    def _restrict_categories(self, predicate: Predicate) -> Predicate:
+        if isinstance(predicate, predicates.Compound):
+            return type(predicate)(tuple(map(self._restrict_categories, predicate.terms)))
+        if not (isinstance(predicate, predicates.RangeSet) and predicate.type == "category"):
+            return predicate
+        self.simplifier.add_steps(len(predicate.ranges))
+        column = self.declare_column(self.nodes_by_column[predicate.column], is_extensible=False)
+        return build_range_set(column, predicate.ranges, predicate.includes_null)
 
 
 def _get_domain(node: Node) -> Column:

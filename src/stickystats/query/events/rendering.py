@@ -196,6 +196,8 @@ def _list_tests(node: Node) -> list[str]:
     tests, points = ["IS NULL"] * operation.null, []
     if isinstance(operation, ops.InValues):
         points = list(map(quote_string, operation.values))
+        if operation.negated:
+            return [*tests, f"NOT IN ({', '.join(points)})" if points else "IS NOT NULL"]
     elif subject.value_type.type == "boolean" and operation.ranges == ((0, 1),):
         tests.append("IS NOT NULL")
     else:
