@@ -12,17 +12,15 @@ import pyarrow as pa
 from stickystats.query.schema import parse_schema
 from tests.support.loading import write_parquet
 
-SCHEMA = parse_schema("""
-dataset = "d"
-key = "patient_id"
-[columns]
+DECLARATIONS = """
 visits = { type = "integer", min = 0, max = 5000000, nullable = true }
 dose = { type = "decimal", scale = 3, min = 0, max = 2000000, nullable = true }
 seen = { type = "date", min = 2000-01-01, max = 2035-12-31, nullable = true }
 smoker = { type = "boolean", nullable = true }
 payer = { type = "category", values = ["None", "Public"], nullable = true }
 diagnoses = { type = "codes", pattern = "[A-Z][0-9][0-9]([.][0-9])?" }
-""")
+"""
+SCHEMA = parse_schema(f'dataset = "d"\nkey = "patient_id"\n[columns]{DECLARATIONS}')
 NAMES = [SCHEMA.key, *(column.name for column in SCHEMA.columns)]
 DATE_FORMATS = {
     "dmy": ["%d/%m/%Y", "%d.%m.%y", "%d-%b-%y", "%d%b%Y:08:30:00", "%d/%m/%Y 23:59"],
@@ -63,6 +61,8 @@ class Locale:
     booleans: tuple
 
     def format_value(self, name, value):
+        if isinstance(value, str):
+            return value
         if name in ("visits", "dose"):
             number_format = self.number_format if name == "dose" else "d"
             groups = "," if self.has_groups and "E" not in number_format else ""
@@ -128,7 +128,8 @@ def write_part(generator, directory, stem, rows, locale, null_token):
 
 
 def _create_array(generator, name, rows, texts):
-    if generator.random() < 0.3:
+    has_text = name != "payer" and any(isinstance(row[name], str) for row in rows)
+    if generator.random() < 0.3 or has_text:
         return pa.array(texts, generator.choice([pa.string(), pa.large_string(), pa.binary()]))
     array = pa.array([row[name] for row in rows])
     if name in ("patient_id", "visits", "dose"):
