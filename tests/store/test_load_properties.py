@@ -217,7 +217,7 @@ def test_title_is_skipped_and_summary_row_is_refused(export):
     index = generator.randint(2, len(lines))
     lines.insert(index, export.format_line({"ward": label, "patient_id": key, "visits": 99}, names))
     write_csv(export.directory, "\n".join(lines))
-    export.check_refusals("summary row|the key is null", invalid="null")
+    export.check_refusals("summary row", invalid="null")
 
 
 def test_subtotals_are_not_added_to_their_events(export):

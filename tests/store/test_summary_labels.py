@@ -59,3 +59,11 @@ def test_label_is_refused_as_a_key_even_in_the_format_of_the_others(tmp_path):
 )
 def test_value_that_labels_no_summary_row_loads(tmp_path, text):
     assert count_rows(write_csv(tmp_path, text.replace("|", "\n"))) == 2
+
+
+def test_row_with_another_label_is_refused_only_by_its_key_or_values(tmp_path):
+    text = "ward,id,x\nA,11,60\nA,12,60\nGesamt,"
+    for fields in (",60", "2 Patienten,60", "2,120"):
+        with pytest.raises(LoadError, match="row 3"):
+            count_rows(write_csv(tmp_path, text + fields))
+    assert count_rows(write_csv(tmp_path, text + "2,60")) == 3

@@ -122,3 +122,8 @@ def test_sentinel_within_the_declaration_is_a_date(tmp_path):
 def test_token_can_include_its_time(tmp_path):
     token = "0000-00-00 00:00:00"
     assert load_column(tmp_path, DATE, [token], null_tokens=(f"x={token}",)) == [None]
+
+
+def test_serial_number_is_refused_with_its_cause(tmp_path):
+    with pytest.raises(LoadError, match="spreadsheet's serial number"):
+        load_column(tmp_path, DATE, ["45154.85"])

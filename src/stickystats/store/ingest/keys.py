@@ -74,7 +74,9 @@ def normalize_keys(array: pa.Array, declaration: KeyDeclaration) -> tuple[pa.Arr
         )
         return pc.if_else(mask, None, keys)
 
-    keys = reject_keys(pc.equal(keys, ""), "is null", "every row needs a key")
+    keys = reject_keys(
+        pc.equal(keys, ""), "is null", "every row needs a key, so remove a summary row"
+    )
     if pattern is None:
         is_too_long = pc.greater(pc.binary_length(keys), MAX_KEY_BYTES)
         fix = f"correct the row, or {declaration.advise_pattern()}"

@@ -81,6 +81,7 @@ def check_null_columns(options: LoadOptions, column_names: Iterable[str], key: s
             raise LoadError(f"--null {argument!r}: no source has a column {name!r}")
 
 
+@cache
 def _split_argument(argument: str) -> tuple[str, str]:
     """Return the column name, which is empty if there is none, and the token."""
     name, separator, token = argument.partition("=")

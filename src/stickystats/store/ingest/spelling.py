@@ -6,6 +6,7 @@ import re
 import unicodedata
 from collections.abc import Iterable
 from decimal import Decimal
+from functools import lru_cache
 
 from stickystats.store.options import DateOrder, DecimalSeparator
 
@@ -88,6 +89,7 @@ def fold_case(text: str) -> str:
     return unicodedata.normalize("NFC", text).casefold()
 
 
+@lru_cache(maxsize=1 << 14)
 def fold_name(name: str) -> str:
     """Return the form in which a header matches a column: `Last Visit` is `last_visit`."""
     return re.sub(r"[\W_]+", "_", fold_case(name)).strip("_")

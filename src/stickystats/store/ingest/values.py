@@ -167,7 +167,9 @@ def read_date(text: str, conventions: Conventions) -> list[int]:
     is_too_long = len(text) > MAX_SCALAR_LENGTH
     readings = {} if is_too_long else spelling.parse_date(text, conventions.date_order)
     if not readings:
-        raise InvalidValue("is not a date, such as 2024-01-31")
+        is_serial = re.fullmatch(r"\d{5}([.,]\d+)?", text)
+        detail = " (if it is a spreadsheet's serial number, format the cells as dates)"
+        raise InvalidValue("is not a date, such as 2024-01-31", detail if is_serial else "")
     if order in readings:
         readings = {order: readings[order]}
     elif conventions.date_order and None not in readings:
