@@ -6,7 +6,7 @@ import operator
 import os
 import random
 import re
-from decimal import Decimal
+from decimal import ROUND_HALF_UP, Decimal
 
 import pytest
 
@@ -260,3 +260,11 @@ def test_latest_event_is_selected_by_its_timestamp(export):
         time = { type = "timestamp", min = 2000-01-01, max = 2035-12-31 }
         value = { type = "integer", min = 0, max = 5000, nullable = true }"""
     export.check_loads(methods=[(sql, INPUTS + declarations)], **export.get_locale_options())
+
+
+def test_cast_rounds_as_duckdb_defines(export):
+    export.write_parts()
+    sql = "CREATE TABLE typed AS FROM export; ALTER TABLE typed ALTER dose TYPE INT; FROM typed"
+    for row in filter(lambda row: row["dose"], export.rows):
+        row["dose"] = row["dose"].to_integral_value(ROUND_HALF_UP)
+    export.check_loads(methods=[(sql, INPUTS)], **export.get_locale_options())
