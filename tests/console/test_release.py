@@ -303,11 +303,11 @@ def test_csv_columns_have_distinct_names(page, network):
     assert header == '"case","low_","case_","estimate","low","high","high_"'
 
 
-def test_split_release_is_not_shown_as_refused(page, network):
-    problem = {"status": 409, "code": "release_split", "detail": "the requests were separated"}
+def test_abandoned_release_is_not_shown_as_free(page, network):
+    problem = {"status": 409, "code": "roster_changed", "detail": "the sites keep their charge"}
     response = {"body": json.dumps(problem), "content_type": "application/problem+json"}
     page.route("**/v1/releases/*?wait=*", lambda route: route.fulfill(status=409, **response))
     sign_in(page, f"{network.url}/#/releases/{'0' * 64}", network.token)
     expect(page.get_by_role("alert")).to_be_visible()
     text = page.get_by_role("main").inner_text()
-    assert "may have been charged" in text and "Nothing was charged" not in text
+    assert "keep their charge" in text and "Nothing was charged" not in text

@@ -123,7 +123,10 @@ export async function showRelease(container, context) {
     blob = await waitForDocument(container, parameter, signal);
   } catch (error) {
     if (error.status !== REFUSED_STATUS) throw error;
-    const heading = createHeading("Refused request", "Nothing was charged for it.");
+    // The operator can abandon a charged release, so the detail of that code states the cost.
+    const summary =
+      error.code === "roster_changed" ? "A site left the roster." : "Nothing was charged for it.";
+    const heading = createHeading("Refused request", summary);
     return setChildren(container, heading, createError(error));
   }
   const release = await parseDocument(blob);
