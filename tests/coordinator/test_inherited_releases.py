@@ -96,7 +96,8 @@ def test_pooled_attempt_from_before_the_upgrade_holds_a_drop():
 
 @pytest.mark.parametrize("state_in_backup", ["saved", "pending", "unknown"])
 def test_recovered_release_answers_a_margin_only_if_that_has_no_earlier_release(state_in_backup):
-    log = CoordinatorLog()
+    """The repair of version 0.6.0 stored every context that the release might have had."""
+    log = CoordinatorLog(rules_version=1)
     body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
     definitions = build_admit_command(log, body).definitions
     log.change_roster(SITES[:2])
@@ -106,10 +107,12 @@ def test_recovered_release_answers_a_margin_only_if_that_has_no_earlier_release(
     if state_in_backup == "saved":
         log.publish_release(expected_id)
     record_rollback(log.machine.state)
-    log.start_incarnation()
+    log.start_incarnation(rules_version=1)
     fields = (log.dataset.network_snapshot_id, definitions, ("1",), "bob", b"x")
     release = commands.RecoveredRelease(*fields, inherited_contexts=((1, 2), (1, 3)))
     log.submit_command(commands.RecoverReleases({}, (release,)))
+    log.start_incarnation()
+    log.finish_sweeps()
     if state_in_backup == "unknown":
         expected_id = log.admit_count(get_explicit_statistic(release)).release_id
     assert log.admit_count(MARGIN, key="key").release_id == expected_id

@@ -19,12 +19,11 @@ from stickystats.site.commit import requests, restrictions
 from stickystats.site.commit.checks import MAX_INLINE_CHECKS_PER_FLUSH
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
 from stickystats.steward.reconciliation import compare_ledgers
-from tests.coordinator.test_recovery import assert_recovered
 from tests.coordinator.test_schemas import create_schema, extend_schema
-from tests.coordinator.test_successive_restores import report_charges
 from tests.simulation import direct, fixtures
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
+from tests.support.repair import assert_recovered, finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_checks import defer_checks, finish_checks
 from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
@@ -197,9 +196,9 @@ def test_site_postpones_the_check_of_a_repeat_until_a_later_poll(coordinator, mo
         assert document is not None
         roll_back_site(site, backup)
         restore_site(coordinator, site)
-    monkeypatch.setattr(restrictions, "MAX_INLINE_STEPS", 0)
-    checks = site.application.checks
-    checks.start_job = Mock(side_effect=lambda job: checks.finish_job(job, job.check(False)))
+        monkeypatch.setattr(restrictions, "MAX_INLINE_STEPS", 0)
+        checks = site.application.checks
+        checks.start_job = Mock(side_effect=lambda job: checks.finish_job(job, job.check(False)))
     assert_recovered(coordinator, {release_id: document})
     checks.start_job.assert_called_once()
 
@@ -220,13 +219,13 @@ def test_lost_release_is_recovered_with_its_restrictions(coordinator, is_site_re
     assert_draw_counts(coordinator, 2, 1, 1)
 
 
-def test_sites_report_restricted_charges(coordinator):
+def test_repair_copies_restricted_charges_without_a_document(coordinator):
     publish_values(coordinator, "abc", "site-a")
-    with coordinator.roll_back_on_exit():
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
         request_counts(coordinator, NOT_A, "arm = 'b'")
         request_counts(coordinator, "smoker")
-    for site in coordinator.sites.values():
-        report_charges(coordinator, site)
+    for silent_site in ("site-c", "site-a"):
+        finish_repair(coordinator, silent_site)
     assert_draw_counts(coordinator, 3, 2, 2)
 
 

@@ -1,6 +1,7 @@
 """Coordinator and sites compare schemas by content, and transfer them in parts."""
 
 import json
+from contextlib import contextmanager
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from stickystats.query.schema import encode_schema, parse_schema
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state.model import Dataset
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from tests.support.repair import finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 
 WEIGHT_COLUMN = 'columns.weight = { type = "integer", min = 0, max = 255 }'
@@ -40,11 +42,18 @@ def extend_schema(coordinator, *versions):
         coordinator.apply_command(commands.ExtendSchema(schema))
 
 
+@contextmanager
 def lose_published_schemas(coordinator, *versions, is_restore=True):
+    """Only site-a has `versions`. It is absent until exit, so the repair cannot copy them."""
     with coordinator.roll_back_on_exit(is_restore):
         extend_schema(coordinator, *versions)
         coordinator.approve_offers("site-a")
         coordinator.publish_snapshot("site-a", "s1")
+        site = coordinator.sites.pop("site-a")
+    finish_repair(coordinator)
+    yield
+    coordinator.sites[site.name] = site
+    finish_repair(coordinator)
 
 
 def get_current_schema(coordinator):
@@ -54,32 +63,29 @@ def get_current_schema(coordinator):
     return coordinator.dataset.schemas[version - 1]
 
 
-def test_lost_versions_are_recovered_in_order(coordinator):
-    lose_published_schemas(coordinator, create_schema("ab"), create_schema("abc"))
-    assert get_current_schema(coordinator) is None
-    assert coordinator.recover_history() == []
+@pytest.mark.parametrize("is_restore", [True, False])
+def test_lost_versions_are_recovered_in_order(coordinator, is_restore):
+    versions = (create_schema("ab"), create_schema("abc"))
+    with lose_published_schemas(coordinator, *versions, is_restore=is_restore):
+        assert not coordinator.dataset.is_open
     assert tuple(coordinator.dataset.schemas) == coordinator.sites["site-a"].dataset.schemas
     assert get_current_schema(coordinator) == create_schema("abc")
 
 
-@pytest.mark.parametrize("is_restore", [True, False])
-def test_version_with_the_same_number_and_fewer_values_is_not_used(coordinator, is_restore):
-    lose_published_schemas(coordinator, create_schema("abc"), is_restore=is_restore)
-    extend_schema(
-        coordinator, create_schema("ab", WEIGHT_COLUMN), create_schema("abc", WEIGHT_COLUMN)
-    )
-    assert get_current_schema(coordinator) is None
-    assert coordinator.recover_history() == []
-    assert get_current_schema(coordinator) == create_schema("abc", WEIGHT_COLUMN)
+def test_version_with_the_same_number_and_fewer_values_is_not_used(coordinator):
+    extend_schema(coordinator, create_schema("a"))
+    with lose_published_schemas(coordinator, create_schema("abc")):
+        extend_schema(coordinator, create_schema("ab"), create_schema("abcd"))
+    assert get_current_schema(coordinator) == create_schema("abcd")
     assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[0]))
     offer = coordinator.query_history("site-a", "view").offers[DATASET]
     assert offer.schemas == coordinator.sites["site-a"].dataset.schemas
 
 
 def test_one_extension_replaces_two_lost_ones(coordinator):
-    lose_published_schemas(coordinator, create_schema("ab"), create_schema("abc"))
-    extend_schema(coordinator, create_schema("abc"))
-    assert coordinator.recover_history() == []
+    extend_schema(coordinator, create_schema("a"))
+    with lose_published_schemas(coordinator, create_schema("ab"), create_schema("abc")):
+        extend_schema(coordinator, create_schema("abc"))
     assert get_current_schema(coordinator) == create_schema("abc")
     assert not coordinator.list_approvals("site-a")
     extend_schema(coordinator, create_schema("abcd"))
@@ -90,21 +96,20 @@ def test_one_extension_replaces_two_lost_ones(coordinator):
 
 
 def test_recovered_version_replaces_a_conflicting_one_that_nobody_approved(coordinator):
-    lose_published_schemas(coordinator, create_schema("ab", WEIGHT_COLUMN))
-    extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN.replace("255", "300")))
-    assert coordinator.recover_history() == []
+    lost_schema = create_schema("ab", WEIGHT_COLUMN)
+    with lose_published_schemas(coordinator, lost_schema):
+        coordinator.change_roster("site-b", "site-c")
+        extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN.replace("255", "300")))
     coordinator.approve_offers()
-    assert {site.dataset.schemas[1:] for site in coordinator.sites.values()} == {
-        (get_current_schema(coordinator),)
-    }
+    assert {site.dataset.schemas[1:] for site in coordinator.sites.values()} == {(lost_schema,)}
 
 
 def test_values_that_two_stewards_approved_in_different_orders_are_merged(coordinator):
     extend_schema(coordinator, create_schema("a"))
     coordinator.approve_offers()
-    lose_published_schemas(coordinator, create_schema("ab"))
-    extend_schema(coordinator, create_schema("ac"))
-    coordinator.approve_offers("site-b")
+    with lose_published_schemas(coordinator, create_schema("ab")):
+        extend_schema(coordinator, create_schema("ac"))
+        coordinator.approve_offers("site-b")
     [problem] = coordinator.recover_history()
     assert "network extend-schema" in problem
     extend_schema(coordinator, create_schema("acb"))
@@ -114,28 +119,12 @@ def test_values_that_two_stewards_approved_in_different_orders_are_merged(coordi
     assert get_current_schema(coordinator) == create_schema("acb")
 
 
-@pytest.mark.parametrize("silent_site", [None, "site-a"])
-def test_column_is_not_offered_while_a_lost_one_may_conflict(coordinator, silent_site):
-    with coordinator.roll_back_on_exit(silent_site=silent_site):
-        extend_schema(coordinator, create_schema("ab", WEIGHT_COLUMN))
-        coordinator.approve_offers("site-a")
-        coordinator.publish_snapshot("site-a", "s1")
-    conflicting_schema = create_schema("ab", WEIGHT_COLUMN.replace("255", "300"))
-    assert coordinator.submit(commands.ExtendSchema(conflicting_schema)).refusal is None
-    coordinator.settle_messages(silent_site)
-    coordinator.approve_offers("site-b")
-    assert coordinator.recover_history() == []
+def test_new_column_is_refused_while_a_lost_one_may_conflict(coordinator):
+    with lose_published_schemas(coordinator, create_schema("ab", WEIGHT_COLUMN)):
+        command = commands.ExtendSchema(create_schema("ab", WEIGHT_COLUMN.replace("255", "300")))
+        refusal = coordinator.submit(command).refusal
+        assert refusal.code == "unavailable" and "site-a" in refusal.detail
     assert get_current_schema(coordinator) == create_schema("ab", WEIGHT_COLUMN)
-
-
-def test_column_is_offered_once_no_site_holds_a_lost_schema(coordinator):
-    with coordinator.roll_back_on_exit(silent_site="site-a"):
-        pass
-    coordinator.submit(commands.ExtendSchema(create_schema("ab")))
-    coordinator.settle_messages("site-a")
-    assert not coordinator.list_approvals("site-b")
-    coordinator.settle_messages()
-    assert coordinator.list_approvals("site-b")
 
 
 def test_site_refuses_a_request_whose_schema_lacks_its_values(coordinator, monkeypatch):
@@ -144,8 +133,9 @@ def test_site_refuses_a_request_whose_schema_lacks_its_values(coordinator, monke
     monkeypatch.setattr(
         Dataset, "get_view", lambda self: replace(get_view(self), schema_digests=())
     )
-    lose_published_schemas(coordinator, create_schema("abc"))
-    extend_schema(coordinator, create_schema("ab"))
+    extend_schema(coordinator, create_schema("a"))
+    with lose_published_schemas(coordinator, create_schema("abc")):
+        extend_schema(coordinator, create_schema("ab"))
     refusal = coordinator.machine.get_release(coordinator.request_release(PROBE_QUERIES[0])).refusal
     assert refusal.sites == ("site-a",) and "may lack values" in refusal.detail
 
@@ -160,8 +150,8 @@ def test_no_message_holds_more_than_one_part_of_a_schema(coordinator, monkeypatc
     monkeypatch.setattr(Participant, "receive", record_size)
     monkeypatch.setattr(schema_transfer, "SCHEMA_PART_BYTES", 2000)
     versions = tuple(create_schema(map(str, range(count))) for count in (1000, 1001, 1002))
-    lose_published_schemas(coordinator, *versions)
-    assert coordinator.recover_history() == []
+    with lose_published_schemas(coordinator, *versions):
+        assert len(coordinator.dataset.schemas) == 1
     assert tuple(coordinator.dataset.schemas[1:]) == versions
     assert coordinator.query_history("site-a", "view").offers[DATASET].schemas[1:] == versions
     assert max(sizes) < 3000 < len(versions[0])

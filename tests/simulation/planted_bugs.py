@@ -16,15 +16,16 @@ from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
+from stickystats.coordinator.recovery.repair import releases
 from stickystats.coordinator.state import admission, numbering
 from stickystats.coordinator.state import ledger as coordinator_ledger
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.drops import supersession
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Refused, Requester
+from stickystats.coordinator.state.model import Refused
 from stickystats.coordinator.state.registry import Registry
 from stickystats.protocol import seal
-from stickystats.protocol.messages import ReleaseOrigin
+from stickystats.protocol.messages import Decision
 from stickystats.query.schema import decode_schema, encode_schema
 from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
@@ -35,10 +36,9 @@ from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset as SiteDataset
-from stickystats.steward import restore
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
-from tests.simulation.fixtures import ADMINISTRATOR, WARD_SCHEMAS
+from tests.simulation.fixtures import WARD_SCHEMAS
 
 
 class PlantedBug(NamedTuple):
@@ -115,21 +115,17 @@ def count_postponed_vote_as_yes(self, call_id, site, votes, record=Driver._recor
     record(self, call_id, site, replace(votes, postponed=()))
 
 
-def report_charges_of(analyst, create_reports=restore._create_reports):
-    def create_wrong_reports(charges):
-        return create_reports((draw, ReleaseOrigin(b"", analyst=analyst)) for draw, _ in charges)
+def copy_charges_of(analyst, create_copies=releases.create_copies):
+    def create_wrong_copies(*arguments):
+        return (replace(item, decision=Decision(analyst)) for item in create_copies(*arguments))
 
-    return create_wrong_reports
+    return create_wrong_copies
 
 
 def refuse_after_rollback(self, command, admit=Admission.admit):
     if self._state.rollback is not None and len(command.definitions) > 1:
         raise Refused("site_policy", "the coordinator was rolled back")
     return admit(self, command)
-
-
-def charge_administrator(self, request, document, attempt, save=Admission.save_recovered_release):
-    save(self, replace(request, requesters=[Requester(ADMINISTRATOR, "")]), document, attempt)
 
 
 def parse_under_first_schema(
@@ -213,13 +209,10 @@ PLANTED_BUGS = {
     ),
     "incarnation_reused": PlantedBug("incarnations", "P3", numbering, "MAX_INCARNATION_STEP", 1),
     "repair_charges_no_quota": PlantedBug(
-        "lost_charges", "P4: .* charges ''", restore, "_create_reports", report_charges_of("")
+        "lost_charges", "P4: .* charges ''", releases, "create_copies", copy_charges_of("")
     ),
     "repair_charges_another_analyst": PlantedBug(
-        "lost_charges", "P4: .* charges 'ana'", restore, "_create_reports", report_charges_of("ana")
-    ),
-    "recovery_charges_another_analyst": PlantedBug(
-        "coordinator_rollback", "P4", Admission, "save_recovered_release", charge_administrator
+        "lost_charges", "P4: .* charges 'ana'", releases, "create_copies", copy_charges_of("ana")
     ),
     "request_refused_after_rollback": PlantedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback

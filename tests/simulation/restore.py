@@ -96,10 +96,7 @@ class Restore:
     def _query_history(self, request):
         def send_query(site, resolve):
             query_id = self._world.random.getrandbits(62)
-            position = request.missing and site.machine.audit.get_position()
-            query = HistoryQuery(
-                query_id, request.section, request.cursor, request.missing, position
-            )
+            query = HistoryQuery(query_id, request.section, request.cursor)
             site.query_history(query, resolve)
             self._world.scheduler.schedule(QUERY_TIMEOUT_MS, resolve, None)
 

@@ -8,7 +8,6 @@ from stickystats.protocol.messages import Policy
 from stickystats.protocol.roster import get_roster_id
 from stickystats.site.commit.participant import LeadershipLost
 from stickystats.site.state import commands
-from stickystats.steward.restore import repair_coordinator
 from tests.simulation.fixtures import (
     DATASET,
     SNAPSHOT_SUFFIXES,
@@ -248,10 +247,7 @@ class Steward:
         model.accounted_ms = self._scheduler.now_ms
 
     def repair_coordinator(self):
-        if self._world.profile.reports_charges_first:
-            yield from Restore(self._world, self).run(repair_coordinator)
-        yield from Restore(self._world, self).recover_history()
-        return (yield from Restore(self._world, self).run(repair_coordinator))
+        return Restore(self._world, self).recover_history()
 
     def _get_missing_position(self):
         leader = self._group.get_leader()

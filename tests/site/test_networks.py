@@ -26,6 +26,9 @@ def test_each_network_is_logged_once_and_read_in_pages(monkeypatch):
 
 def test_coordinator_logs_only_unknown_networks_of_the_sender_with_bound_snapshots():
     coordinator = RestorableCoordinator()
+    for sites in (SITE_NAMES, (*SITE_NAMES, "site-z")):
+        coordinator.sites["site-a"].submit(commands.PinRoster(DATASET, create_roster(sites, 2)))
+    coordinator.recover_history("site-a")
     site_networks = coordinator.sites["site-a"].application.machine.networks
 
     def report_networks(*reported):

@@ -297,13 +297,12 @@ def vote_and_roll_back(coordinator, site):
     return release_id
 
 
-@pytest.mark.parametrize("order", ["commit first", "failover", "restore first"])
+@pytest.mark.parametrize("order", ["commit first", "failover"])
 def test_saved_release_waits_for_the_rows_of_a_restored_site(coordinator, site, order):
     release_id = vote_and_roll_back(coordinator, site)
     publications = lose_rows(site)
-    if order != "restore first":
-        run_network(coordinator, silent_site=SITE)
-        assert coordinator.sites[OTHER_SITE].get_account() == ("0.1", "0")
+    run_network(coordinator, silent_site=SITE)
+    assert coordinator.sites[OTHER_SITE].get_account() == ("0.1", "0")
     if order == "failover":
         coordinator.restart()
     restore_site(coordinator, site, silent_site=OTHER_SITE)
@@ -315,6 +314,17 @@ def test_saved_release_waits_for_the_rows_of_a_restored_site(coordinator, site, 
     assert get_outcome(coordinator, release_id) == "saved"
     assert {item.get_account() for item in coordinator.sites.values()} == {("0.1", "0")}
     assert site.dataset.get_budget()["total"] == "5"
+
+
+def test_restore_charges_nothing_for_an_undecided_attempt(coordinator, site):
+    release_id = vote_and_roll_back(coordinator, site)
+    restore_site(coordinator, site, silent_site=OTHER_SITE)
+    assert site.get_account() == ("0", "0")
+    run_network(coordinator)
+    assert get_outcome(coordinator, release_id) == "site_policy"
+    assert {item.get_account() for item in coordinator.sites.values()} == {("0", "0")}
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
+    assert request_release(coordinator, FIRST) == "saved"
 
 
 def test_lost_yes_vote_overrides_a_no_that_a_delayed_prepare_got(coordinator, site):

@@ -90,6 +90,8 @@ class CoordinatorLog(Replayer):
         state = self.machine.state
         for site in filter(state.needs_report, state.sites):
             self.apply_entry(commands.ConfirmSite(state.fence_id, site, (), 0))
+        if any(map(state.needs_repair, state.sites)):
+            self.submit_command(commands.FinishRepair(state.epoch, tuple(state.sites), ()))
 
     def restart_replica(self):
         self.application.restore(self.application.serialize())

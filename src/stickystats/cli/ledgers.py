@@ -1,9 +1,9 @@
-"""`site restore` and `cluster reconcile`: a site's ledger against the coordinator's."""
+"""`site restore`, `cluster reconcile` and `network repair`: the ledgers against each other."""
 
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -12,8 +12,12 @@ from stickystats.cli.messages import print_warning
 from stickystats.cli.options import DatasetOption, SiteDirectory, TimeoutOption
 from stickystats.client.columns import format_value
 
+if TYPE_CHECKING:
+    from stickystats.protocol.recovery import RepairReport
+
 site_app = typer.Typer()
 cluster_app = typer.Typer()
+network_app = typer.Typer()
 
 MAX_LISTED_DRAWS = 10
 
@@ -27,6 +31,7 @@ def restore_ledger(
     """After a rollback or loss of the whole site: show what its ledger lacks, and restore it."""
     from stickystats.steward.client import StewardClient
     from stickystats.steward.reconciliation import compare_ledgers
+    from stickystats.steward.recovery import repair_coordinator
     from stickystats.steward.restore import RestorePlan
 
     with (
@@ -44,6 +49,9 @@ def restore_ledger(
         confirm_action("Restore?", is_confirmed)
         problems = plan.apply(client)
         client.delete_event_copies(lost_events)
+        # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
+        if comparison.sum_differences("site"):
+            repair_coordinator(client)
     print(f"Restored {client.site_name}.")
     _print_problems(problems)
     print(f"`stickystats cluster status {site_directory}` names every snapshot to publish again.")
@@ -177,27 +185,43 @@ def reconcile_ledgers(
         raise ValueError(f"{failure_count} of {len(sites)} sites do not agree with the coordinator")
 
 
+@network_app.command("repair")
+def repair_network(
+    directory: Annotated[Path, typer.Argument(help="The coordinator's directory.")],
+    timeout_s: TimeoutOption = 30.0,
+) -> None:
+    """Copy from every site what the coordinator lacks, and list the changes to repeat.
+
+    Exit 1 if part of a site's history stays unrecovered.
+    """
+    from stickystats.cluster.network import OperatorClient
+
+    if not _print_report(OperatorClient(directory, timeout_s).repair_history()):
+        raise ValueError("the repair is incomplete")
+    print("The coordinator has every charge and document that the sites can return.")
+
+
+def _print_report(report: "RepairReport", prefix: str = "") -> bool:
+    """Return whether `report` has no problem."""
+    for problem in report.problems:
+        print(f"{prefix}{format_value(problem)}; then repair again")
+    for notice in report.notices:
+        print(f"{prefix}note: {format_value(notice)}")
+    return not report.problems
+
+
 def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bool:
     from itertools import islice
 
     from stickystats.privacy.amounts import format_amount
     from stickystats.steward.client import StewardClient
     from stickystats.steward.reconciliation import Source, compare_ledgers
-    from stickystats.steward.recovery import recover_coordinator_history
-    from stickystats.steward.restore import repair_coordinator
+    from stickystats.steward.recovery import repair_coordinator
 
     is_recovered = True
     if repairs:
-        # First, because a charge needs its dataset, and a recovered release brings its charges.
         with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:
-            for problem in recover_coordinator_history(client):
-                is_recovered = False
-                print(f"{client.site_name}: {format_value(problem)}; then repair again")
-        with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as before:
-            if totals := before.sum_differences("site"):
-                draw_count = sum(draw_count for draw_count, _ in totals.values())
-                print(f"{client.site_name}: reporting {draw_count:,} draws to the coordinator")
-                repair_coordinator(client, before)
+            is_recovered = _print_report(repair_coordinator(client), f"{client.site_name}: ")
     remedies: dict[Source, str] = {
         "coordinator": "`site restore` adds them to the site",
         "site": "`--repair` adds them to the coordinator",

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import typer
 
+from stickystats.cli import ledgers
 from stickystats.cli.confirmation import YesOption, confirm_action
 from stickystats.cli.options import (
     BasePortOption,
@@ -33,6 +34,7 @@ from stickystats.runtime.net.certificates import get_fingerprint
 app = typer.Typer(
     help="Create a network, invite sites, and manage datasets and rosters.", no_args_is_help=True
 )
+app.add_typer(ledgers.network_app)
 
 CoordinatorDirectory = Annotated[
     Path, typer.Argument(metavar="COORDINATOR_DIRECTORY", help="The coordinator's directory.")

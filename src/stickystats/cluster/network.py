@@ -24,7 +24,6 @@ from stickystats.cluster.groups import (
 from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
 from stickystats.cluster.staging import stage_directory
 from stickystats.cluster.status import get_running_addresses, list_local_nodes
-from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
 from stickystats.coordinator.state.sites import check_site_name
@@ -32,7 +31,7 @@ from stickystats.coordinator.state.tokens import create_token, hash_token
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
 from stickystats.protocol.messages import encode
-from stickystats.protocol.recovery import POLL_INTERVAL_S
+from stickystats.protocol.recovery import POLL_INTERVAL_S, REPAIR_METHOD, RepairReport
 from stickystats.protocol.roster import LINEAGE_SIZE_BYTES
 from stickystats.protocol.times import format_time
 from stickystats.query.form_version import create_lineage
@@ -223,13 +222,13 @@ class OperatorClient:
         override_id = secrets.token_bytes(16) if is_override else b""
         self.submit_command(commands.ConfirmSites(tuple(removed_sites), override_id))
 
-    def recover_history(self) -> list[str]:
-        """Recover from every site what a rollback lost. Return what could not be recovered."""
+    def repair_history(self) -> RepairReport:
+        """Copy from every site what the coordinator's log lacks."""
         payload = encode(secrets.randbits(62))
         while True:
-            result = self._call_leader(RECOVER_METHOD, payload)
-            if (problems := msgspec.msgpack.decode(result)) is not None:
-                return list(problems)
+            result = self._call_leader(REPAIR_METHOD, payload)
+            if (fields := msgspec.msgpack.decode(result)) is not None:
+                return RepairReport(*map(tuple, fields))
             time.sleep(POLL_INTERVAL_S)
 
     def submit_command(self, command: commands.Command) -> None:

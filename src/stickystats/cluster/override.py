@@ -23,7 +23,8 @@ def resume_coordinator(
     client = OperatorClient(directory)
     try:
         client.confirm_sites(removed_sites, is_override=True)
-        yield from client.recover_history()
+        report = client.repair_history()
+        yield from report.problems + report.notices
         if token_hash is None:
             yield f"every token is suspended; {RESET_ADVICE}"
         else:

@@ -335,7 +335,6 @@ class Acknowledgement(Message, frozen=True, tag=2):
     sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
     is_cold_start: bool = False  # The coordinator has yet to test some site's `log_position`.
     site_rollback_id: CallId = b""  # `Status.rollback_id` of the site's latest status.
-    rollback_attempt: Number = 0  # The last attempt that started before `rollback_id` changed.
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
@@ -381,7 +380,7 @@ class Status(Message, frozen=True, tag=2):
     commit_proofs: dict[Number, Decision] | None = None
 
 
-# With "recovery", the cursor is the id of a recovery run, which the query starts or polls.
+# With "recovery", the cursor is the id of a request for a repair, which the query polls.
 Section = Literal["view", "open", "catalogue", "recovery"]
 
 
@@ -402,9 +401,9 @@ class ChargedStatistics(Message, frozen=True):
     snapshot: Name
     definitions: tuple[bytes, ...]
     attempt: Number = 0  # Set if the release is open, and the site may have committed it.
-    origin: ReleaseOrigin | None = None  # In the history, and in reported commits.
+    origin: ReleaseOrigin | None = None
     restricted_ids: RestrictedIds = ()
-    roster_id: bytes = b""  # In the history, with `origin`.
+    roster_id: bytes = b""  # Set with `origin`.
 
 
 class UsedNetwork(Message, frozen=True):
@@ -422,9 +421,6 @@ class HistoryQuery(Message, frozen=True, tag=16):
     query_id: Number
     section: Section
     cursor: Number
-    # The site's own charges that the coordinator lacks, and is to record.
-    missing: ChargedStatistics | None = None
-    position: Position | None = None  # With `missing`: a later rollback must not lose it unnoticed.
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -438,12 +434,11 @@ class HistoryPage(Message, frozen=True, tag=16):
     views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
     closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
-    problems: tuple[Text, ...] = ()  # What a finished recovery run could not recover.
+    problems: tuple[Text, ...] = ()  # As in `RepairReport`.
     rollback_id: CallId = b""  # As in `Acknowledgement`.
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
     notices: tuple[Text, ...] = ()  # What no further repair can recover.
-    rollback_attempt: Number = 0  # As in `Acknowledgement`.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

@@ -5,12 +5,14 @@ a site's state. An answer holds only what the coordinator once had: what it sent
 replied.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
+    CallId,
+    Decision,
     Digest,
     Message,
     Name,
@@ -25,7 +27,15 @@ from stickystats.query.limits import MAX_STATISTICS
 MAX_PAGE_EVENTS = 512
 MAX_PAGE_BYTES = 1 << 20  # A page ends with the event that reaches this size.
 MAX_SEALED_RELEASES = 32
-POLL_INTERVAL_S = 0.05  # Of a command that waits for a recovery.
+POLL_INTERVAL_S = 0.05  # Of a command that waits for a repair.
+REPAIR_METHOD = "repair_history"  # An RPC of the coordinator; see `RepairScheduler.poll_request`.
+
+EventKind = Literal["vote", "commit", "abort", "restore"]  # An "abort" follows a commit.
+
+
+class RepairReport(NamedTuple):
+    problems: tuple[str, ...]  # Another repair solves each, once its cause is removed.
+    notices: tuple[str, ...]  # What no repair recovers.
 
 
 class ListDatasets(Message, frozen=True, tag=1):
@@ -61,42 +71,47 @@ class NetworkPage(Message, frozen=True):
 
 
 class ListCommits(Message, frozen=True, tag=5):
+    first_attempt: Number  # The site may omit the events of lower attempts.
     start_sequence: Number
 
 
 class AttemptEvent(Message, frozen=True):
-    """A yes vote, a commit or the abort of a commit, at `sequence` in the site's audit trail."""
+    """An event of the site's audit trail. A "restore" stands for both a vote and a commit."""
 
     sequence: Number
-    release_id: Digest
+    kind: EventKind
+    release_id: CallId  # Empty for restored charges that belong to no release.
     attempt: Number
-    is_commit: bool
-    time_ms: Number = 0
-    is_restored: bool = False  # From `site restore`. It stands for both the vote and the commit.
-    restricted_ids: RestrictedIds = ()
-    is_unpublished: bool = False  # An abort, by a coordinator that had not published the attempt.
+    time_ms: Number
+    supersedes: tuple[Number, ...] = ()  # As in the commit's `Decision`.
 
 
 class CommitPage(Message, frozen=True):
     events: Annotated[tuple[AttemptEvent, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
     next_sequence: Number | None
-    has_lost_time: bool = False  # The site can have made commits that its audit trail lacks.
-    lost_time_sequence: Number = 0  # Of the last event on this page that records lost time.
-    lost_time_attempt: Number = 0  # The highest `rollback_attempt` of such events on this page.
+    has_lost_time: bool  # The site can have made commits that its audit trail lacks.
 
 
-class ReadVotes(Message, frozen=True, tag=6):
-    """Returns a `VotedRequest` for each of the first `sequences`, up to a page."""
+class ReadCommits(Message, frozen=True, tag=6):
+    """Returns a `CommitRecord` for each of the first pairs of a vote and a commit, up to a page."""
 
-    sequences: Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
+    sequences: Annotated[
+        tuple[tuple[Number, Number], ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)
+    ]
 
 
-class VotedRequest(Message, frozen=True):
+class CommitRecord(Message, frozen=True):
+    sequence: Number
+    attempt: Number
+    time_ms: Number
+    is_restored: bool
+    decision: Decision | None
     dataset: Name
     snapshot: Name
     definitions: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
+    restricted_ids: RestrictedIds
     analyst: Name
-    purpose: Text = ""
+    purpose: Text
 
 
 class CommittedRelease(Message, frozen=True):
@@ -131,7 +146,7 @@ Query = (
     | ReadRoster
     | ListNetworks
     | ListCommits
-    | ReadVotes
+    | ReadCommits
     | SealReleases
     | RepeatReleases
 )

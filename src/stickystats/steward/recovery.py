@@ -1,16 +1,15 @@
-"""Has a coordinator that was rolled back recover what this site still holds."""
+"""Has the coordinator copy from this site what its log lacks."""
 
 import secrets
 import time
 
-from stickystats.protocol.recovery import POLL_INTERVAL_S
+from stickystats.protocol.recovery import POLL_INTERVAL_S, RepairReport
 from stickystats.site.server.history_server import ReadHistory
 from stickystats.steward.client import StewardClient
 
 
-def recover_coordinator_history(client: StewardClient) -> tuple[str, ...]:
-    """Return what could not be recovered, as the coordinator describes it."""
+def repair_coordinator(client: StewardClient) -> RepairReport:
     request = ReadHistory("recovery", secrets.randbits(62))
     while not (page := client.call_leader(request)).is_last:
         time.sleep(POLL_INTERVAL_S)
-    return page.problems
+    return RepairReport(page.problems, page.notices)

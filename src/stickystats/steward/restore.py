@@ -1,121 +1,33 @@
-"""Restores what a rollback lost: at a site from the coordinator's history, and the reverse."""
+"""Restores what a site's rollback lost, from the coordinator's history."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, groupby
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import (
-    ChargedStatistics,
     DatasetView,
     Policy,
-    ReleaseOrigin,
     SiteEvent,
     encode,
 )
 from stickystats.protocol.policy import get_policy_fields
 from stickystats.protocol.roster import get_roster_id
-from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.query.identity import get_draw_id, get_statistic_id, list_drawn_ids
 from stickystats.query.schema import decode_schema, is_schema_subset
-from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.builds import UNKNOWN_BUILDS
-from stickystats.site.server.history_server import GetLocalState, ReadHistory
+from stickystats.site.server.history_server import GetLocalState
 from stickystats.site.state import commands
-from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, decode_audit_event
 from stickystats.site.state.restore import group_views, merge_snapshots
 from stickystats.site.state.settings import merge_settings
-from stickystats.steward.audit_report import iterate_events
 from stickystats.steward.builds import record_build
 from stickystats.steward.client import StewardClient
-from stickystats.steward.reconciliation import Comparison, Difference, Source
+from stickystats.steward.reconciliation import Comparison, Source
 
-# A command's definitions become one audit event, and in a repair one report, as a request's do.
+# A command's definitions become one audit event, as a request's do.
 CHARGES_PER_COMMAND = 50
 COMMAND_SIZE_BYTES = 1 << 20  # A command ends with the definition that reaches this size.
-
-_Charge = tuple[Difference, ReleaseOrigin | None]
-
-
-def repair_coordinator(
-    client: StewardClient, comparison: Comparison, charges_quotas: bool = True
-) -> None:
-    """Report the charges that only the site has. Their definitions are in its audit trail."""
-    for report in _create_reports(_iterate_site_only_charges(client, comparison, charges_quotas)):
-        client.call_leader(ReadHistory("view", 0, report))
-
-
-def _iterate_site_only_charges(
-    client: StewardClient, comparison: Comparison, charges_quotas: bool
-) -> Iterator[_Charge]:
-    """A draw has an origin if the audit trail shows its commit. That is exact to a day."""
-    votes: dict[tuple[str, int], tuple[str, list[Difference]]] = {}  # By dataset and attempt.
-    last_sequence = client.call_leader(GetAuditHead()).sequence
-
-    def read_events() -> Iterator[AuditEvent]:
-        stored_events = iterate_events(client.call_leader, last_sequence)
-        return (decode_audit_event(encoded) for _, _, encoded in stored_events)
-
-    # Who paid quota for each unpublished commit before the rollback, or "" if nobody did.
-    payers = {
-        (it.release_id, it.attempt): it.analyst
-        for it in read_events()
-        if it.kind == UNPUBLISHED_KIND
-    }
-    for event in read_events():
-        key, analyst = (event.dataset, event.attempt), event.analyst
-        draws = list(_find_site_only_draws(comparison, event))
-        if event.kind == "prepare" and draws:
-            # A rollback of the coordinator can reuse an attempt number.
-            yield from ((draw, None) for draw in votes.get(key, ("", []))[1])
-            votes[key] = analyst, draws
-            continue
-        if event.kind == "commit":
-            analyst, draws = votes.pop(key, ("", []))
-            analyst = payers.get((event.release_id, event.attempt), analyst)
-        day_start_ms = max(0, event.time_ms - event.time_ms % MILLISECONDS_PER_DAY)
-        origin = ReleaseOrigin(b"", 0, day_start_ms, analyst if charges_quotas else "")
-        yield from ((draw, None if event.kind == "restore_charges" else origin) for draw in draws)
-    yield from ((draw, None) for _, draws in votes.values() for draw in draws)
-
-
-def _find_site_only_draws(comparison: Comparison, event: AuditEvent) -> Iterator[Difference]:
-    view = comparison.local.views.get(event.dataset)  # None if joined since the comparison.
-    if view is not None and event.kind in ("prepare", "restore_charges", "restore_release"):
-        drawn_ids = list_drawn_ids(event.definitions, event.restricted_ids)
-        for definition, drawn_id in zip(event.definitions, drawn_ids, strict=True):
-            draw_id = get_draw_id(view.lineage, event.snapshot, drawn_id)
-            if draw := comparison.find_site_only_draw(draw_id):
-                restricted_id = drawn_id if event.restricted_ids else b""
-                yield draw._replace(definition=definition, restricted_id=restricted_id)
-
-
-def _create_reports(charges: Iterable[_Charge]) -> Iterator[ChargedStatistics]:
-    """Group consecutive draws of one snapshot and origin, so that a round trip carries many."""
-    groups = groupby(charges, key=lambda item: (item[0].dataset, item[0].snapshot, item[1]))
-    for (_, _, origin), group in groups:
-        draws, size_bytes = [], 0
-        for draw, _ in group:
-            draws.append(draw)
-            size_bytes += len(draw.definition)
-            if len(draws) >= CHARGES_PER_COMMAND or size_bytes >= COMMAND_SIZE_BYTES:
-                yield _create_report(draws, origin)
-                draws, size_bytes = [], 0
-        if draws:
-            yield _create_report(draws, origin)
-
-
-def _create_report(draws: list[Difference], origin: ReleaseOrigin | None) -> ChargedStatistics:
-    drawn_ids = (draw.restricted_id or get_statistic_id(draw.definition) for draw in draws)
-    return ChargedStatistics(
-        draws[0].dataset,
-        draws[0].snapshot,
-        tuple(draw.definition for draw in draws),
-        origin=origin,
-        restricted_ids=tuple(drawn_ids) if any(draw.restricted_id for draw in draws) else (),
-    )
 
 
 def _list_lost_schemas(approved: tuple[bytes, ...], remote: tuple[bytes, ...]) -> tuple[bytes, ...]:
@@ -207,12 +119,7 @@ class RestorePlan:
             resume = commands.Resume(position, {}, {}, unconfirmed_views=views)
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
-        local = client.call_leader(GetLocalState())
-        # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
-        if self._position is not None and self._comparison.sum_differences("site"):
-            # That costs no quota, unlike a release that the coordinator's own rollback lost.
-            repair_coordinator(client, self._comparison, bool(local.unaccounted_datasets))
-        return local.problems
+        return client.call_leader(GetLocalState()).problems
 
     def _plan_unconfirmed_views(self, events: Sequence[SiteEvent]) -> None:
         """A lost approval needs no repair: the offer is pending again."""

@@ -14,23 +14,18 @@ from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.history import (
     MAX_PENDING_QUERIES_PER_SITE,
-    create_charge_command,
     read_history,
     read_requested_schema,
 )
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
-from stickystats.coordinator.commit.recovery import Recoveries
-from stickystats.coordinator.commit.recovery_run import LeaderServices
 from stickystats.coordinator.commit.rounds import Caller
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
-from stickystats.coordinator.commit.withheld_schemas import (
-    find_withheld_schemas,
-    omit_withheld_schemas,
-)
 from stickystats.coordinator.recovery.machine import RecoveryMachine
+from stickystats.coordinator.recovery.repair.run import LeaderServices
+from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.drops import settlement
@@ -93,7 +88,7 @@ class Coordinator:
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
         self.driver: Driver | None = None  # Present while this replica leads.
-        self.recoveries: Recoveries | None = None  # Likewise.
+        self.repairs: RepairScheduler | None = None  # Likewise.
         self.machine: RecoveryMachine
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
@@ -140,8 +135,8 @@ class Coordinator:
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
-        if self.recoveries is not None:
-            self.recoveries.finish_assembly(call_id, documents)
+        if self.repairs is not None and self.repairs.run is not None:
+            self.repairs.run.add_documents(call_id, documents)
         if self.driver is not None:
             self.driver.finish_assembly(call_id, documents)
         else:
@@ -192,6 +187,10 @@ class Coordinator:
                 self._notify_event_waiters(entry.site)
         elif isinstance(entry, commands.ConfirmSite) and self.driver is not None:
             self.driver.on_link_up(self.get_link(entry.site))
+        elif isinstance(entry, commands.Submission) and self.driver is not None:
+            if isinstance(entry.command, commands.FinishRepair):
+                for site in entry.command.sites:
+                    self.driver.on_link_up(self.get_link(site))
         elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
             self.driver.on_votes_recorded(entry.call_id)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
@@ -203,7 +202,7 @@ class Coordinator:
         return encode(commands.RecordColdStart(self._origin + self._group.term.to_bytes(8)))
 
     def set_leadership(self, is_leader: bool) -> None:
-        self.driver = self.recoveries = None
+        self.driver = self.repairs = None
         self._unacknowledged.clear()
         self._proposed_events.clear()
         for site in list(self._event_waiters):
@@ -221,9 +220,14 @@ class Coordinator:
             self._skip_site_attempts(link)
         term, followers = self._group.term, Followers(self._group)
         services = LeaderServices(
-            machine, self.get_link, self._get_position, self.submit, self._start_assembly
+            machine,
+            self.signer,
+            self.get_link,
+            self._get_position,
+            self.submit,
+            self._start_assembly,
         )
-        self.recoveries = Recoveries(services, self._origin + term.to_bytes(8))
+        self.repairs = RepairScheduler(services, self._origin + term.to_bytes(8))
         self.driver = Driver(
             machine,
             followers,
@@ -232,7 +236,7 @@ class Coordinator:
                 followers,
                 self._get_position,
                 self._site_checks.get_signed_position,
-                machine.state.needs_report,
+                lambda site: machine.state.needs_report(site) or machine.state.needs_repair(site),
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
@@ -253,8 +257,8 @@ class Coordinator:
         driver = self.driver if self._has_incarnation() else None
         driver_deadline_ms = math.inf if driver is None else driver.get_deadline_ms()
         deadline_ms = min(self._submissions.deadline_ms, self._slice_caller.deadline_ms)
-        if self.recoveries is not None:
-            deadline_ms = min(deadline_ms, self.recoveries.deadline_ms)
+        if self.repairs is not None:
+            deadline_ms = min(deadline_ms, self.repairs.deadline_ms)
         return max(self._now_ms, min(deadline_ms, driver_deadline_ms))
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -270,22 +274,23 @@ class Coordinator:
             self._receive_reply(link, message)
         elif isinstance(message, messages.Status):
             self._receive_status(peer, link, message, len(payload))
-        elif self.recoveries is None or not self._has_incarnation():
+        elif self.repairs is None or not self._has_incarnation():
             return
         elif isinstance(message, messages.RecoveryAnswer):
-            self.recoveries.receive_answer(link.name, message)
+            if self.repairs.run is not None:
+                self.repairs.run.add_answer(link.name, message)
         elif message.section == "recovery":
-            problems = self.recoveries.poll_run(link.name, message.cursor, self._now_ms)
+            report = self.repairs.poll_request(link.name, message.cursor, self._now_ms)
             page = messages.HistoryPage(
                 self._get_position(link),
                 message.query_id,
-                is_last=problems is not None,
+                is_last=report is not None,
                 rollback_id=self.machine.state.rollback_id,
-                rollback_attempt=self.machine.state.last_unrecorded_attempt,
-                problems=problems or (),
+                problems=report.problems if report else (),
+                notices=report.notices if report else (),
             )
             self._history_pages.append((peer, encode(page)))
-        elif message.missing is None or link.take_log_credit(len(payload), self._now_ms):
+        else:
             self._receive_history_query(peer, link, message)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
@@ -311,7 +316,7 @@ class Coordinator:
                     self._record_reply(driver, link, reply)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
-        output = [] if self.recoveries is None else self.recoveries.flush(self._now_ms)
+        output = [] if self.repairs is None else self.repairs.flush(self._now_ms)
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
         output += self._slice_caller.take_messages(self._now_ms)
@@ -409,22 +414,17 @@ class Coordinator:
                 page = replace(
                     page,
                     rollback_id=self.machine.state.rollback_id,
-                    rollback_attempt=self.machine.state.last_unrecorded_attempt,
                 )
                 self._history_pages.append((peer, encode(page)))
 
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
             self._history_query_counts[link.name] += 1
-            if command := create_charge_command(self.machine, link.name, query):
-                self.submit(command, lambda _: answer_query())
-            else:
-                self._group.request_read(answer_query)
+            self._group.request_read(answer_query)
 
     def _flush_acknowledgements(self, driver: Driver) -> list[tuple[Peer, bytes]]:
         state, registry, floors = self.machine.state, self.machine.registry, driver.get_floors()
         oldest_versions = self.machine.get_oldest_roster_versions()
-        get_withheld = cache(partial(find_withheld_schemas, self.machine, self.get_link))
         get_sparse_floor = cache(partial(numbering.create_sparse_floor, state))
         output = []
         for link, offer_version in self._unacknowledged.items():
@@ -436,13 +436,11 @@ class Coordinator:
                 schema_range, link.schema_range = link.schema_range, None
                 part = read_requested_schema(self.machine, schema_range) if schema_range else None
                 offers = None if has_offers else registry.get_offers(link.name)
-                withheld = get_withheld() if offers else {}
-                omit_withheld_schemas(offers or {}, withheld)
                 acknowledgement = messages.Acknowledgement(
                     self._get_position(link),
                     site.event_number,
                     oldest_versions,
-                    0 if withheld else state.offer_version,  # With 0, the site asks again.
+                    state.offer_version,
                     offers,
                     settlement.lower_floors(site, floors),
                     link.get_status_delay_ms(self._now_ms),
@@ -451,7 +449,6 @@ class Coordinator:
                     rollback_id=state.rollback_id,
                     is_cold_start=state.get_open_check() is not None,
                     site_rollback_id=link.rollback_id,
-                    rollback_attempt=state.last_unrecorded_attempt,
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                     log_position=self._site_checks.get_signed_position(),
                     replaced_position=self._site_checks.get_replaced_position(link),

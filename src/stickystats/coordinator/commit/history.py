@@ -5,7 +5,6 @@ from functools import partial
 from itertools import pairwise
 
 from stickystats.coordinator.commit.driver import Driver
-from stickystats.coordinator.state.commands import RecordSiteCharges
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.schemas import find_schema_content, list_approved_digests
@@ -25,8 +24,6 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import read_schema_part
-from stickystats.query.errors import InvalidRequest
-from stickystats.query.pricing import get_definition_cost
 
 MAX_PENDING_QUERIES_PER_SITE = 4
 MAX_PAGE_ENTRIES = 256
@@ -43,8 +40,6 @@ def read_history(
     query: HistoryQuery,
     driver: Driver,
 ) -> HistoryPage:
-    if query.missing is not None:
-        return HistoryPage(position, query.query_id)
     if query.section == "view":
         views = machine.state.sites[site].datasets
         offers = {
@@ -84,27 +79,6 @@ def read_history(
             break
     fields = (position, query.query_id, tuple(charges), cursor, is_last)
     return HistoryPage(*fields, rosters=tuple(rosters.values()))
-
-
-def create_charge_command(
-    machine: CoordinatorMachine, site: str, query: HistoryQuery
-) -> RecordSiteCharges | None:
-    """Return `None` for an invalid report. A site changes only its own account, at true costs."""
-    report, position = query.missing, query.position
-    if report is None or position is None or report.dataset not in machine.state.datasets:
-        return None
-    if len(report.restricted_ids) not in (0, len(report.definitions)):
-        return None
-    unit = machine.state.datasets[report.dataset].unit
-    try:
-        costs = tuple(get_definition_cost(definition, unit) for definition in report.definitions)
-    except InvalidRequest:
-        return None
-    return RecordSiteCharges(
-        *(site, report.dataset, report.snapshot, report.definitions, costs, position),
-        origin=report.origin,
-        restricted_ids=report.restricted_ids,
-    )
 
 
 def read_requested_schema(machine: CoordinatorMachine, schema_range: SchemaRange) -> SchemaPart:
@@ -159,13 +133,16 @@ def _iterate_open_attempts(
 ) -> _Entries:
     requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
     unsettled = machine.state.sites[site].unsettled_attempts
+    void_numbers = machine.state.sites[site].void_attempts
     for number in sorted(number for number in (*requests, *unsettled) if number >= start):
         request = requests.get(number)
         record = request or machine.archive.get_unsettled_attempt(number)
         dataset = unsettled[number] if request is None else request.dataset
         network = machine.archive.get_network(record.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
-        if snapshot is not None and (request is None or driver.may_be_committed(request, site)):
+        if snapshot is not None and (
+            driver.may_be_committed(request, site) if request else number not in void_numbers
+        ):
             fields = (dataset, snapshot, record.definitions, number)
             ids = get_restricted_ids(record.restrictions, site)
             origin, roster_id = None, b""

@@ -9,6 +9,7 @@
 """
 
 from stickystats.coordinator.recovery.positions import LogPositions
+from stickystats.coordinator.recovery.repair.entries import start_repair
 from stickystats.coordinator.state.commands import ConfirmSite
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Sweep
@@ -33,8 +34,9 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
 
 
 def close_datasets(state: CoordinatorState, site_epoch: int = 0) -> None:
+    start_repair(state)
     state.epoch = max(state.epoch, site_epoch) + 1
-    state.outdated_sites, state.repaired_sites = list(state.sites), []
+    state.outdated_sites = list(state.sites)
     state.record_reopened_attempts()
     for dataset in state.datasets.values():
         dataset.epoch_sweep = Sweep(0, 0)

@@ -3,7 +3,14 @@
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.recovery import cold_start, epoch, suspension
 from stickystats.coordinator.recovery.positions import LogPositions
+from stickystats.coordinator.recovery.repair.entries import copy_releases, finish_repair
+from stickystats.coordinator.recovery.repair.registry import (
+    apply_registry_command,
+    check_new_columns,
+    record_networks,
+)
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.legacy import repair as legacy_repair
 from stickystats.coordinator.state.legacy import rollback as legacy_rollback
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
@@ -63,6 +70,29 @@ class RecoveryMachine(CoordinatorMachine):
             case commands.ConfirmOperatorToken():
                 if not suspension.is_restore_obsolete(self.state, command.backup_attempt):
                     self.registry.analysts.confirm_operator_token(command)
+            case commands.RecoverDataset() | commands.RecoverSchema() | commands.RecoverRoster():
+                apply_registry_command(self, command)
+                if isinstance(command, commands.RecoverRoster) and command.was_active:
+                    legacy_repair.propose_recovered_roster(self, command.roster)
+                self._refresh_datasets()
+            case commands.RecordNetworks():
+                record_networks(self, command)
+            case commands.CopyReleases():
+                copy_releases(self, command)
+                self._activate_held_rosters()
+            case commands.FinishRepair():
+                finish_repair(self.state, command)
+                self._retry_after_report()
+            case commands.ExtendSchema():
+                check_new_columns(self, command)
+                return super()._run_command(command)
+            case commands.RecoverReleases():
+                legacy_repair.recover_releases(self, command)
+            case commands.FinishRecovery():
+                self.state.repaired_sites.append(command.site)
+            case commands.ProposeRoster() | commands.ChangeRoster():
+                super()._run_command(command)
+                legacy_repair.record_roster_change(self.state, command.dataset)
             case _:
                 return super()._run_command(command)
         return Outcome()

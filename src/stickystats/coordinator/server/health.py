@@ -9,13 +9,11 @@ from math import inf
 from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.commit.withheld_schemas import find_withheld_schemas
 from stickystats.coordinator.recovery.cold_start import list_awaited_sites
+from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.legacy.lost_rosters import list_sites_without_roster
-from stickystats.coordinator.state.rollback import list_unrecovered_datasets
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples
@@ -49,7 +47,7 @@ class CoordinatorHealth:
                     f"the log has a document of release {release_id.hex()} that matches no attempt "
                     "here; request that release again, and run `stickystats cluster reconcile`"
                 )
-        if coordinator.driver is None:
+        if coordinator.driver is None or coordinator.repairs is None:
             return
         state = coordinator.machine.state
         if are_sites_suspended(state):
@@ -77,13 +75,7 @@ class CoordinatorHealth:
         for site, name in sorted(self._confirmed_reports.keys() & excess_reports.keys()):
             yield (
                 f"the coordinator's ledger of {name} lacks charges that {site} has made; "
-                "its steward adds them with `stickystats cluster reconcile --repair`"
-            )
-        for name, item in find_withheld_schemas(coordinator.machine, coordinator.get_link).items():
-            yield (
-                f"new columns of {name!r} are not offered, since the rollback may have lost a "
-                f"schema of {', '.join(item.awaited_sites)}; each must connect and run "
-                "`stickystats cluster reconcile --repair`"
+                "`stickystats network repair` adds them"
             )
         for name, dataset in state.datasets.items():
             if dataset.is_draining:
@@ -91,21 +83,9 @@ class CoordinatorHealth:
                     f"the roster change of {name!r} waits for decided releases that need a dropped "
                     "site; `stickystats network roster` lists them"
                 )
-        archive = coordinator.machine.archive
-        for name, dataset in state.datasets.items() if state.rollback_id else ():
-            if sites := list_sites_without_roster(state, archive, dataset.roster_id):
-                yield (
-                    f"the coordinator has lost a roster change of {name!r} that {sites[0]} has "
-                    "made; its steward recovers that with `stickystats cluster reconcile "
-                    "--repair`, or the operator repeats it with `stickystats network roster`"
-                )
+        yield from list_repair_problems(coordinator.machine, coordinator.repairs.run)
         for site, record in state.sites.items():
             link = coordinator.get_link(site)
-            for name in list_unrecovered_datasets(state, site) if record.authority else ():
-                yield (
-                    f"the coordinator has lost {site}'s dataset {name!r}, or a schema of it; "
-                    "its steward recovers that with `stickystats cluster reconcile --repair`"
-                )
             # A site with no position is at its first boot, and has no history to lose.
             if link.peer is not None and not link.is_serving and record.position is not None:
                 yield f"{site} does not serve; after a rollback, `stickystats site restore` there"

@@ -4,12 +4,12 @@ import msgspec
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
-from stickystats.coordinator.commit.recovery import RECOVER_METHOD
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.overview import DESCRIBE_METHOD, describe_network
 from stickystats.protocol.joining import JoinRequest, JoinResponse
 from stickystats.protocol.messages import encode
+from stickystats.protocol.recovery import REPAIR_METHOD
 from stickystats.runtime.host import get_monotonic_ms
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.joining import JoinServer
@@ -25,7 +25,7 @@ class MembershipServer:
             self._handle_join, transport.report_failure
         )
         transport.register_method(DESCRIBE_METHOD, self._describe_network)
-        transport.register_method(RECOVER_METHOD, self._recover_history)
+        transport.register_method(REPAIR_METHOD, self._repair_history)
 
     def update_authorities(self) -> None:
         """Make the site port accept exactly the registered sites and the invitations."""
@@ -74,10 +74,10 @@ class MembershipServer:
         coordinator = self._backend.host.application
         return encode(describe_network(coordinator.machine, coordinator.is_site_up))
 
-    async def _recover_history(self, payload: bytes) -> bytes:
+    async def _repair_history(self, payload: bytes) -> bytes:
         host, request_id = self._backend.host, msgspec.msgpack.decode(payload, type=int)
         host.wake()
-        recoveries = host.application.recoveries
-        if recoveries is None or self._backend.machine.state.incarnation_term < host.group.term:
+        repairs = host.application.repairs
+        if repairs is None or self._backend.machine.state.incarnation_term < host.group.term:
             raise NotLeader
-        return encode(recoveries.poll_run(None, request_id, get_monotonic_ms()))
+        return encode(repairs.poll_request("", request_id, get_monotonic_ms()))

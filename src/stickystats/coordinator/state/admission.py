@@ -33,8 +33,6 @@ from stickystats.coordinator.state.idempotency import (
     release_retried_key,
 )
 from stickystats.coordinator.state.ledger import Demand, Ledger
-from stickystats.coordinator.state.legacy.ledger import LegacyLedger
-from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
     CoordinatorState,
@@ -48,7 +46,11 @@ from stickystats.coordinator.state.policies import SitePolicies
 from stickystats.coordinator.state.pooled import PooledMechanisms
 from stickystats.coordinator.state.refusals import QuotaExceeded, redact_refusal, refuse_request
 from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.restrictions import assign_restrictions, list_older_schemas
+from stickystats.coordinator.state.restrictions import (
+    Draws,
+    assign_restrictions,
+    list_older_schemas,
+)
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
@@ -112,11 +114,11 @@ class Admission:
     def prefers_own_form(self, own_id: bytes, recovered_id: bytes) -> bool:
         """Return whether `own_id` answers a margin instead of the recovered release `recovered_id`.
 
-        That has the margin's cost for a larger roster, but no site knows whether it was inherited.
+        Version 0.6.0's repair stored each context from which a release might have been inherited.
         So it yields to a release from before the rollback or the recovery.
         """
-        if (request := self._state.requests.get(own_id)) is not None:
-            return self._state.predates_rollback(request)
+        if own_id in self._state.requests:
+            return bool(self._archive.list_inherited_contexts(own_id))
         own, recovered = map(self._archive.get_release, (own_id, recovered_id))
         if not isinstance(own, Saved) or not isinstance(recovered, Saved):
             return False
@@ -197,7 +199,7 @@ class Admission:
             self.ledger.publish(request)
             self._save_release(request, entry.document, entry.part_keys)
             if self._state.predates_rollback(request):
-                self._record_own_context(request)
+                self.record_own_context(request)
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
@@ -217,23 +219,20 @@ class Admission:
                 self._refuse_request(request, entry.refusal)
         self.retry_waiting(request.dataset)
 
-    def save_recovered_release(self, request: Request, document: bytes, attempt: int) -> None:
-        """Save a release that every site had committed in `attempt`, and that a rollback lost."""
-        pending = self._state.requests.get(request.release_id)
-        if pending is not None and has_lost_outcome(self._state, self._archive, pending):
-            if pending.attempt:
-                self.ledger.refund(pending)
-            self.queue.remove_request(pending)
-        is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
-        if not is_saved and request.release_id not in self._state.requests:
-            if isinstance(self.ledger, LegacyLedger):
-                self.ledger.charge_deferred_quota(request, attempt)
-            self.ledger.charge_unreserved_request(request)
+    def add_finished_request(self, request: Request, document: bytes) -> Draws:
+        """Record commits that this log has no attempt for. Return the draws that this charges."""
+        draws = self.ledger.charge_budgets(request)
+        if not document:
+            self._add_to_catalogue(request, None, request.network_snapshot_id)
+        else:
+            if (pending := self._state.requests.get(request.release_id)) is not None:
+                if pending.attempt:
+                    self.ledger.refund(pending)
+                self.queue.remove_request(pending)
             self.mechanisms.record_admission(request)
             self._save_release(request, document, ())
-            self._archive.rebind_key_groups(request.release_id)
-            self._archive.add_recovered_network_id(request.dataset, request.network_snapshot_id)
-            self.retry_waiting(request.dataset)
+        self.retry_waiting(request.dataset)
+        return draws
 
     def save_document_part(self, entry: SaveDocumentPart) -> None:
         request = self._state.requests.get(entry.release_id)
@@ -520,7 +519,7 @@ class Admission:
         self._archive.put_release(request.release_id, Saved(number, part_keys))
         index_release(self._state, self._archive, request)
 
-    def _record_own_context(self, request: Request) -> None:
+    def record_own_context(self, request: Request) -> None:
         """Rank a release from before a rollback with the recovered ones; see `prefers_own_form`."""
         if not self._archive.list_inherited_contexts(request.release_id):
             record = self._archive.get_network(request.network_snapshot_id).record

@@ -6,6 +6,7 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
+    Decision,
     EarlierPayer,
     LogPosition,
     Message,
@@ -276,7 +277,35 @@ class RecoverSchema(Message, frozen=True, tag=43):
 
 class RecoverRoster(Message, frozen=True, tag=44):
     roster: Roster
-    was_active: bool = False  # It was the latest active one before the rollback.
+    was_active: bool = False  # Only in logs of version 0.6.0.
+
+
+class CopiedRelease(Message, frozen=True):
+    """What the sites of `snapshots` have committed. With a `document`, no site is missing."""
+
+    dataset: str
+    network_snapshot_id: bytes
+    snapshots: dict[str, str]  # By site.
+    definitions: tuple[bytes, ...]
+    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
+    restrictions: tuple[Restriction, ...]
+    origin: ReleaseOrigin
+    site_times_ms: dict[str, int]  # As in `Request`.
+    decision: Decision  # An empty payer costs no quota.
+    document: bytes = b""  # In its stored form.
+
+
+class CopyReleases(Message, frozen=True, tag=48):
+    positions: dict[str, Position]
+    releases: tuple[CopiedRelease, ...]
+
+
+class FinishRepair(Message, frozen=True, tag=49):
+    """The log has every charge that `sites` made before `epoch`."""
+
+    epoch: int
+    sites: tuple[str, ...]
+    awaited_sites: tuple[str, ...]  # As in `CoordinatorState`.
 
 
 class RecoveredRelease(Message, frozen=True):
@@ -295,13 +324,15 @@ class RecoveredRelease(Message, frozen=True):
 
 
 class RecoverReleases(Message, frozen=True, tag=45):
-    """Releases that every site of their roster has committed, and that a rollback lost here."""
+    """Only in logs of version 0.6.0."""
 
     positions: dict[str, Position]
     releases: tuple[RecoveredRelease, ...]
 
 
 class FinishRecovery(Message, frozen=True, tag=46):
+    """Only in logs of version 0.6.0."""
+
     site: str
 
 
@@ -328,6 +359,8 @@ Command = (
     | RecoverDataset
     | RecoverSchema
     | RecoverRoster
+    | CopyReleases
+    | FinishRepair
     | RecoverReleases
     | FinishRecovery
     | InviteSite

@@ -8,6 +8,8 @@ needs it. So requests that share a draw hold its budget once, exactly as at the 
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.budgets import Budgets, SiteAmounts, Sites
 from stickystats.coordinator.state.charges import Charges
@@ -68,11 +70,11 @@ class Ledger:
         """Return the ids of the statistics that some site has yet to charge."""
         network = self._archive.get_network(request.network_snapshot_id)
         if not request.restrictions:
-            return list(self._list_uncharged_costs(request, network))
+            return list(self.list_uncharged_costs(request, network))
         return [
             get_statistic_id(definition)
             for index, definition in enumerate(request.definitions)
-            if self._list_uncharged_costs(select_statistic(request, index), network)
+            if self.list_uncharged_costs(select_statistic(request, index), network)
         ]
 
     def is_uncharged(self, request: Request, drawn_id: bytes) -> bool:
@@ -91,7 +93,7 @@ class Ledger:
     def get_demand(self, request: Request) -> Demand:
         """Return the cost of `request`, leaving out its own reservation. Changes nothing."""
         network = self._archive.get_network(request.network_snapshot_id)
-        uncharged = self._list_uncharged_costs(request, network)
+        uncharged = self.list_uncharged_costs(request, network)
         unreserved = [
             (self._holders.get_unheld_sites(request, statistic_id, sites), cost)
             for statistic_id, (sites, cost) in uncharged.items()
@@ -122,7 +124,7 @@ class Ledger:
         Return what that costs in its own payer's quota.
         """
         network = self._archive.get_network(network_snapshot_id)
-        uncharged = self._list_uncharged_costs(request, network)
+        uncharged = self.list_uncharged_costs(request, network)
         if request.restrictions:
             for key, (sites, _) in uncharged.items():
                 partial_id = self._archive.put_partial_network(network_snapshot_id, sites)
@@ -157,12 +159,14 @@ class Ledger:
         self.budgets.add_amounts(dataset, amounts, charged_sign=1, reserved_sign=-is_reserved)
         return True
 
-    def charge_unreserved_request(self, request: Request) -> None:
-        """Charge the draws of a request that holds no reservation, whatever the totals."""
-        unreserved = self.get_demand(request).unreserved
-        self.budgets.add_amounts(request.dataset, unreserved, reserved_sign=1)
-        amounts = self.charge(request, request.network_snapshot_id)
-        self._charge_quota(request, amounts)
+    def charge_budgets(self, request: Request) -> Draws:
+        """Charge `request` without a reservation or a quota, and return the newly charged draws."""
+        request = replace(request, release_id=b"")  # An open request with its id is another holder.
+        network = self._archive.get_network(request.network_snapshot_id)
+        draws, demand = self.list_uncharged_costs(request, network), self.get_demand(request)
+        self.budgets.add_amounts(request.dataset, demand.unreserved, reserved_sign=1)
+        self.charge(request, request.network_snapshot_id)
+        return draws
 
     def publish(self, request: Request) -> None:
         amounts = self.charge(request, request.network_snapshot_id)
@@ -200,7 +204,7 @@ class Ledger:
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
         self.quotas.add_charge(request.analyst, request.dataset, roster_id, amounts)
 
-    def _list_uncharged_costs(self, request: Request, network: Network) -> Draws:
+    def list_uncharged_costs(self, request: Request, network: Network) -> Draws:
         """Return, by statistic id, the sites that have yet to charge it, if any, and its cost."""
         draws = list_draws(request, network.record.sites)
         uncharged = self._charges.get_uncharged_sites(request.dataset, draws, network)

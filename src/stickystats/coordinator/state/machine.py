@@ -26,16 +26,12 @@ from stickystats.coordinator.state.model import (
     Outcome,
     Refused,
     Request,
-    Requester,
     Session,
-    select_later_dates,
 )
 from stickystats.coordinator.state.open_requests import Observer
 from stickystats.coordinator.state.registry import Registry
-from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
-from stickystats.query.identity import get_release_id, get_statistic_id
 
 logger = logging.getLogger(__name__)
 
@@ -264,9 +260,6 @@ class CoordinatorMachine:
         if isinstance(command, commands.RecordSiteCharges):
             self.admission.record_site_charges(command)
             return Outcome()
-        if isinstance(command, commands.RecoverReleases):
-            self._recover_releases(command)
-            return Outcome()
         self.registry.apply(command)
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
             self.admission.retry_waiting()
@@ -277,43 +270,13 @@ class CoordinatorMachine:
             commands.CreateDataset
             | commands.ProposeRoster
             | commands.ChangeRoster
-            | commands.ExtendSchema
-            | commands.RecoverDataset
-            | commands.RecoverSchema
-            | commands.RecoverRoster,
+            | commands.ExtendSchema,
         ) or (
             isinstance(command, commands.UpdateSite | commands.RedeemInvitation)
             and self.state.rules_version >= 1
         ):
             self._refresh_datasets()
         return Outcome()
-
-    def _recover_releases(self, command: commands.RecoverReleases) -> None:
-        for site, position in command.positions.items():
-            self.registry.record_position(site, position)
-        for release in command.releases:
-            network_id = release.network_snapshot_id
-            time_ms = min(release.site_times_ms.values(), default=0)
-            statistic_ids = list(map(get_statistic_id, release.definitions))
-            request = Request(
-                get_release_id(network_id, statistic_ids),
-                self.archive.get_network(network_id).record.dataset,
-                network_id,
-                release.definitions,
-                dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
-                [Requester(release.analyst, release.purpose)],
-                is_quota_per_site=True,
-                vote_time_ms=time_ms,
-                site_times_ms=select_later_dates(release.site_times_ms, time_ms),
-                restrictions=release.restrictions,
-            )
-            for identifier in (
-                (network_id, request.release_id) if release.inherited_contexts else ()
-            ):
-                self.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))
-            if isinstance(self.admission, LegacyAdmission):
-                self.admission.ledger.charge_earlier_payers(request, release.earlier_payers)
-            self.admission.save_recovered_release(request, release.document, release.attempt)
 
     def _list_drained_names(
         self, entry: commands.RecordSiteEvent | commands.ActivateRosters

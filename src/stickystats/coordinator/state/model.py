@@ -118,8 +118,6 @@ class Dataset(msgspec.Struct):
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
     is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
-    # See `rollback.record_obsolete_rosters`. The operator's next roster change resets it to `None`.
-    obsolete_roster_ids: list[bytes] | None = None
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -281,13 +279,8 @@ class Rollback(msgspec.Struct):
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
     are_sites_suspended: bool = True  # Until the operator's `ConfirmSites`.
     last_attempt: int | None = None  # The last one that was started before the lost entries.
-    # Approved before the lost entries, and not proposed then. A recovery does not activate them.
-    obsolete_roster_ids: list[bytes] = []
-    recovered_sites: list[str] = []  # Those whose history has been recovered completely.
-    changed_rosters: list[str] = []  # The datasets whose roster the operator has changed.
+    changed_rosters: list[str] = []  # Only for `legacy.repair`.
     removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
-    known_roster_ids: list[bytes] = []  # In a view or a proposal before the lost entries.
-    unreported_sites: list[str] = []  # Those whose views then predated an earlier rollback.
 
 
 class ColdStart(msgspec.Struct):
@@ -330,7 +323,7 @@ class CoordinatorState(msgspec.Struct):
     reopened_attempts: dict[int, None] = {}
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
-    repaired_sites: list[str] = []  # Those with a `FinishRecovery` since `rollback_id` changed.
+    repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch.
     awaited_sites: list[str] = []  # Absent from the latest repair, which needed their values.
     first_lost_attempts: dict[str, int] = {}  # By site: where its repair starts. The default is 0.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
@@ -357,7 +350,10 @@ class CoordinatorState(msgspec.Struct):
 
     def is_site_recovered(self, site: str) -> bool:
         """Return whether the log has all that the site knows of the latest rollback."""
-        return site not in self.outdated_sites
+        return site not in self.outdated_sites and not self.needs_repair(site)
+
+    def needs_repair(self, site: str) -> bool:
+        return self.epoch > 0 and site not in self.repaired_sites
 
     def record_reopened_attempts(self) -> None:
         attempts = (request.attempt for request in self.requests.values())

@@ -3,12 +3,9 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state import commands, schemas
 from stickystats.coordinator.state.analysts import Analysts, parse_quota_limit
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
-from stickystats.coordinator.state.legacy.lost_rosters import list_sites_without_roster
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.sites import (
@@ -25,7 +22,6 @@ from stickystats.protocol.messages import (
     DatasetView,
     Position,
     SiteEvent,
-    UsedNetwork,
 )
 from stickystats.protocol.roster import (
     LINEAGE_SIZE_BYTES,
@@ -104,7 +100,7 @@ class Registry:
             if view is not None and view.current_snapshot in view.snapshots:
                 detail = (
                     f"the snapshot of {site} has a schema of {dataset_name!r} that the coordinator "
-                    "has lost; its steward must run `stickystats cluster reconcile --repair`"
+                    "has lost; the operator must run `stickystats network repair`"
                 )
         return Refused("unavailable", detail, sites)
 
@@ -159,22 +155,6 @@ class Registry:
                 return self.analysts.confirm_token(command)
             case commands.RecordLostRevocations():
                 return repeat_revocations(self._state, self.analysts, command.revocation_ids)
-            case commands.FinishRecovery():
-                if self._state.rollback is not None:
-                    self._state.rollback.recovered_sites.append(command.site)
-                self._state.repaired_sites.append(command.site)
-                return
-            case commands.RecoverDataset():
-                self._recover_dataset(command)
-            case commands.RecoverSchema():
-                self.get_dataset(command.dataset)
-                schemas.recover_schema(
-                    self._state, command.dataset, command.schema, command.may_append
-                )
-            case commands.RecoverRoster():
-                self._recover_roster(command)
-            case commands.RecordNetworks():
-                return self._record_networks(command)
             case commands.RegisterSite():
                 register_site(self._state, command.member, command.authority)
             case commands.InviteSite():
@@ -301,39 +281,14 @@ class Registry:
         )
         return network_id
 
-    def can_record_network(self, used: UsedNetwork) -> bool:
-        """A record is immutable, so it waits for every snapshot's binding and schema version."""
-        return self._derive_roster(used) is not None and all(
-            self._is_usable(site, used.dataset, name) for site, name in used.snapshots.items()
-        )
-
-    def _record_networks(self, command: commands.RecordNetworks) -> None:
-        """Only the snapshot ids are the site's claim. The roster stays inactive, if it is."""
-        for used in filter(self.can_record_network, command.networks):
-            roster = self._derive_roster(used)
-            assert roster is not None
-            self.create_network(used.dataset, self._archive.put_roster(roster), used.snapshots)
-
-    def _derive_roster(self, used: UsedNetwork) -> Roster | None:
-        dataset, sites = self._state.datasets.get(used.dataset), self._state.sites
-        if dataset is None or not used.snapshots or not used.snapshots.keys() <= sites.keys():
-            return None
-        members = tuple(sites[site].member for site in sorted(used.snapshots))
-        roster = Roster(used.dataset, dataset.lineage, used.roster_version, members)
-        if used.roster_id in (None, get_roster_id(roster)):
-            return roster
-        # A member has other keys now, so the roster is known only if it was recorded.
-        saved = self._archive.find_roster(used.roster_id or b"")
-        if saved and (saved.lineage, saved.site_names) == (roster.lineage, roster.site_names):
-            return saved
-        return None
-
     def _get_current_snapshot(self, site: str, dataset_name: str) -> str | None:
         view = self.get_view(site, dataset_name)
         name = None if view is None else view.current_snapshot
-        return name if name is not None and self._is_usable(site, dataset_name, name) else None
+        return (
+            name if name is not None and self.is_snapshot_usable(site, dataset_name, name) else None
+        )
 
-    def _is_usable(self, site: str, dataset_name: str, snapshot_name: str) -> bool:
+    def is_snapshot_usable(self, site: str, dataset_name: str, snapshot_name: str) -> bool:
         """Under an older schema, after a rollback here, a negation would omit the new values."""
         view = self.get_view(site, dataset_name)
         if view is None or snapshot_name not in view.snapshots:
@@ -359,7 +314,6 @@ class Registry:
         )
         dataset = Dataset(lineage, command.unit, [command.schema], roster_id)
         dataset.requested_lineage = b"" if lineage == command.lineage else command.lineage
-        dataset.obsolete_roster_ids = [] if self._state.rollback_id else None
         self._state.datasets[name] = dataset
 
     def _find_lost_lineage(self, name: str, unit: Unit) -> bytes | None:
@@ -368,7 +322,7 @@ class Registry:
             (view.lineage, view.unit)
             for site in self._state.sites.values()
             if site.authority and (view := site.datasets.get(name))
-            if self._is_lineage_unused(view.lineage)
+            if self.is_lineage_unused(view.lineage)
         )
         if not counts or self._state.rules_version < 1:
             return None
@@ -377,32 +331,9 @@ class Registry:
             raise ValueError(f"sites already have {name!r}; create it with --unit {site_unit}")
         return lineage
 
-    def _is_lineage_unused(self, lineage: bytes) -> bool:
+    def is_lineage_unused(self, lineage: bytes) -> bool:
         lineages = [dataset.lineage for dataset in self._state.datasets.values()]
         return len(lineage) == LINEAGE_SIZE_BYTES and lineage not in lineages
-
-    def _recover_dataset(self, command: commands.RecoverDataset) -> None:
-        """It replaces a dataset that the operator has created again, unless that has served."""
-        name = decode_schema(command.schema).dataset
-        existing = self._state.datasets.get(name)
-        if existing is not None and existing.lineage == command.lineage:
-            return
-        has_served = existing is not None and self._archive.get_roster(existing.roster_id).members
-        if has_served or not self._is_lineage_unused(command.lineage):
-            raise ValueError(f"the coordinator serves another lineage than the site's {name!r}")
-        schemas.check_schema_size(self._state, command.schema)
-        roster_id = self._archive.put_roster(Roster(name, command.lineage, 0, ()))
-        dataset = Dataset(command.lineage, command.unit, [command.schema], roster_id)
-        dataset.obsolete_roster_ids = [] if existing is None else existing.obsolete_roster_ids
-        self._state.datasets[name] = dataset
-        if existing is None:
-            return
-        dataset.default_quota = existing.default_quota
-        if existing.proposed_roster_id is not None:
-            proposed = self._archive.get_roster(existing.proposed_roster_id)
-            dataset.proposed_roster_id = self._archive.put_roster(
-                replace(proposed, lineage=command.lineage)
-            )
 
     def _update_site(self, command: commands.UpdateSite) -> None:
         """Open attempts finish under their own roster, for which the site keeps its old keys."""
@@ -411,7 +342,7 @@ class Registry:
             self._check_sites_are_joined(proposal.sites)
         update_site(self._state, command)
         for proposal in proposals:
-            self._propose_roster(proposal, changes_only_keys=True)
+            self._propose_roster(proposal)
 
     def _redeem_invitation(self, command: commands.RedeemInvitation) -> None:
         """A site that was removed by force can still be in a roster, with keys that it replaced."""
@@ -421,7 +352,7 @@ class Registry:
         ):
             # Otherwise the change that drops the removed site proposes the new keys too.
             if not any(is_removed(self._state.sites[site]) for site in proposal.sites):
-                self._propose_roster(proposal, changes_only_keys=True)
+                self._propose_roster(proposal)
 
     def _list_key_proposals(self, member: Member) -> list[commands.ProposeRoster]:
         """Return a proposal for each roster that lists the site with other keys than `member`."""
@@ -439,9 +370,7 @@ class Registry:
         sites = sites.union(command.added_sites).difference(command.dropped_sites)
         self._propose_roster(commands.ProposeRoster(command.dataset, tuple(sorted(sites))))
 
-    def _propose_roster(
-        self, command: commands.ProposeRoster, changes_only_keys: bool = False
-    ) -> None:
+    def _propose_roster(self, command: commands.ProposeRoster) -> None:
         """Proposing the active roster's sites withdraws a proposal, unless one has new keys."""
         dataset = self.get_dataset(command.dataset)
         active = self._archive.get_roster(dataset.roster_id)
@@ -453,50 +382,9 @@ class Registry:
                 command.dataset, dataset.lineage, active.version + 1, command.sites
             )
         )
-        dataset.transitional_roster_ids = self._create_transitional_rosters(active, command.sites)
-        if not changes_only_keys:
-            dataset.obsolete_roster_ids = None
-        rollback = self._state.rollback
-        if rollback and not changes_only_keys and command.dataset not in rollback.changed_rosters:
-            rollback.changed_rosters.append(command.dataset)
+        dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
-    def _recover_roster(self, command: commands.RecoverRoster) -> None:
-        """A roster that the operator has chosen since the rollback is newer, so it stays."""
-        roster, name, rollback = command.roster, command.roster.dataset, self._state.rollback
-        dataset = self.get_dataset(name)
-        check_roster(roster)
-        if roster.lineage != dataset.lineage:
-            raise ValueError(f"the roster belongs to another lineage than {name!r}")
-        if unknown := [site for site in roster.site_names if site not in self._state.sites]:
-            raise ValueError(f"the operator must invite these sites again: {', '.join(unknown)}")
-        active, roster_id = self._archive.get_roster(dataset.roster_id), get_roster_id(roster)
-        views = [self.get_view(site, name) for site in roster.site_names]
-        is_proposed = (
-            command.was_active
-            and rollback is not None
-            and name not in rollback.changed_rosters
-            and roster.version > active.version
-            and all(view is not None and roster_id in view.roster_ids for view in views)
-        )
-        self._archive.put_roster(roster)
-        if not is_proposed or any(is_removed(self._state.sites[s]) for s in roster.site_names):
-            return
-        for member in roster.members:
-            if (site := self._state.sites[member.name]).member in active.members:
-                site.member = member
-        # No attempt can finish on a roster that is unpinned; see `lost_rosters`.
-        is_idle = all(
-            list_sites_without_roster(self._state, self._archive, item)
-            for item in self._list_open_roster_ids(name)
-        )
-        dataset.proposed_roster_id = roster_id
-        dataset.transitional_roster_ids = (
-            {}
-            if is_idle and not self.get_unready_sites(name, roster_id)
-            else self._create_transitional_rosters(active, tuple(roster.site_names))
-        )
-
-    def _create_transitional_rosters(
+    def create_transitional_rosters(
         self, active: Roster, sites: tuple[str, ...]
     ) -> dict[bytes, bytes]:
         """Return the rosters that finish open attempts when `sites` both adds and drops.
@@ -504,7 +392,7 @@ class Registry:
         The other sites may have committed such an attempt. An added site could then refuse it, and
         would also charge for draws that the analyst's quota did not reserve.
         """
-        roster_ids = [get_roster_id(active), *self._list_open_roster_ids(active.dataset)]
+        roster_ids = [get_roster_id(active), *self.list_open_roster_ids(active.dataset)]
         transitional_ids = {}
         for roster_id in dict.fromkeys(roster_ids):
             members = self._archive.get_roster(roster_id).site_names
@@ -516,7 +404,7 @@ class Registry:
                 )
         return transitional_ids
 
-    def _list_open_roster_ids(self, name: str) -> list[bytes]:
+    def list_open_roster_ids(self, name: str) -> list[bytes]:
         """Return the rosters that the dataset's open requests use, or that a sweep gives them."""
         if self._state.rules_version:
             ids = {*self.open_roster_ids, *self._state.datasets[name].successor_roster_ids.values()}

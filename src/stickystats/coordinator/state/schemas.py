@@ -136,16 +136,6 @@ def list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, .
     return view.schema_digests or tuple(map(get_schema_digest, numbered_schemas))
 
 
-def list_column_additions(state: CoordinatorState, name: str) -> list[bytes]:
-    """Return the digests of the versions with a column that no steward has approved."""
-    approved, *later = state.datasets[name].schemas[_get_approved_version(state, name) - 1 :]
-    return [
-        get_schema_digest(schema)
-        for schema in later
-        if len(decode_schema(schema).columns) > len(decode_schema(approved).columns)
-    ]
-
-
 def _get_approved_version(state: CoordinatorState, name: str) -> int:
     """Return the highest version that any steward has approved."""
     versions = get_schema_versions(dataset := state.datasets[name])

@@ -357,7 +357,7 @@ class Participant:
             expected_id = None
             if isinstance(message, messages.Acknowledgement):
                 expected_id = message.site_rollback_id
-            fields = (rollback_id, is_final, expected_id, message.rollback_attempt)
+            fields = (rollback_id, is_final, expected_id)
             self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:

@@ -9,6 +9,9 @@ first computes its draws again and votes on it, as on a new request that costs n
 """
 
 from collections.abc import Sequence
+from itertools import compress
+
+from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol import recovery
@@ -22,11 +25,15 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
 from stickystats.protocol.seal import SiteValues
-from stickystats.query.identity import get_draw_ids, get_network_snapshot_id, get_release_id
+from stickystats.query.identity import (
+    get_draw_ids,
+    get_network_snapshot_id,
+    get_release_id,
+    list_drawn_ids,
+)
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.audit import (
-    LOST_TIME_KIND,
     UNPUBLISHED_KIND,
     AuditEvent,
     decode_audit_event,
@@ -35,6 +42,14 @@ from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.rosters import find_roster
 
 RESTORED_KIND = "restore_release"
+RESTORED_KINDS = (RESTORED_KIND, "restore_charges")
+EVENT_KINDS: dict[str, recovery.EventKind] = {
+    "prepare": "vote",
+    "commit": "commit",
+    UNPUBLISHED_KIND: "abort",
+    RESTORED_KIND: "restore",
+    "restore_charges": "restore",
+}
 
 
 class HistoryReader:
@@ -69,9 +84,9 @@ class HistoryReader:
                 networks, next_start = self._machine.networks.read_page(query.start)
                 return recovery.NetworkPage(tuple(networks), next_start)
             case recovery.ListCommits():
-                return self._list_commits(query.start_sequence)
-            case recovery.ReadVotes():
-                return self._read_votes(query.sequences)
+                return self._list_commits(query)
+            case recovery.ReadCommits():
+                return self._read_commits(query)
             case recovery.SealReleases():
                 return self._seal_releases(query.releases)
             case recovery.RepeatReleases():
@@ -104,51 +119,52 @@ class HistoryReader:
         restoration = self._machine.administration.restoration
         return event.kind == RESTORED_KIND and not restoration.is_release_repeated(event.release_id)
 
-    def _list_commits(self, start_sequence: int) -> recovery.CommitPage:
+    def _list_commits(self, query: recovery.ListCommits) -> recovery.CommitPage:
+        audit, has_lost_time = self._machine.audit, self._machine.state.has_lost_time
+        start_sequence = query.start_sequence or audit.find_start_sequence(query.first_attempt)
         events: list[recovery.AttemptEvent] = []
-        size_bytes = lost_time_sequence = lost_time_attempt = 0
-        has_lost_time = self._machine.state.has_lost_time
-        for index, (sequence, _, encoded) in enumerate(self._machine.audit.scan(start_sequence)):
+        size_bytes = 0
+        for index, (sequence, _, encoded) in enumerate(audit.scan(start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
-                return recovery.CommitPage(
-                    tuple(events), sequence, has_lost_time, lost_time_sequence, lost_time_attempt
-                )
+                return recovery.CommitPage(tuple(events), sequence, has_lost_time)
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
-            if event.kind == LOST_TIME_KIND:
-                lost_time_sequence = sequence
-                lost_time_attempt = max(lost_time_attempt, event.attempt)
-            is_commit = event.kind in ("commit", RESTORED_KIND)
-            if (is_commit or event.kind in ("prepare", UNPUBLISHED_KIND)) and event.release_id:
-                events.append(
-                    recovery.AttemptEvent(
-                        sequence,
-                        event.release_id,
-                        event.attempt,
-                        is_commit=is_commit,
-                        is_unpublished=event.kind == UNPUBLISHED_KIND,
-                        time_ms=max(0, event.time_ms),
-                        is_restored=event.kind == RESTORED_KIND,
-                        restricted_ids=event.restricted_ids,
-                    )
-                )
-        return recovery.CommitPage(
-            tuple(events), None, has_lost_time, lost_time_sequence, lost_time_attempt
-        )
+            if (kind := EVENT_KINDS.get(event.kind)) and (event.release_id or event.definitions):
+                supersedes = event.decision.supersedes if event.decision else ()
+                fields = (event.release_id, event.attempt, max(0, event.time_ms), supersedes)
+                events.append(recovery.AttemptEvent(sequence, kind, *fields))
+        return recovery.CommitPage(tuple(events), None, has_lost_time)
 
-    def _read_votes(self, sequences: Sequence[int]) -> list[recovery.VotedRequest]:
-        requests, size_bytes = [], 0
-        for sequence in sequences:
-            event = self._find_event(sequence, "prepare", RESTORED_KIND)
-            if event is None or size_bytes >= recovery.MAX_PAGE_BYTES:
+    def _read_commits(self, query: recovery.ReadCommits) -> list[recovery.CommitRecord]:
+        records, size_bytes = [], 0
+        for vote_sequence, sequence in query.sequences:
+            vote = self._find_event(vote_sequence, "prepare", *RESTORED_KINDS)
+            commit = self._find_event(sequence, "commit", *RESTORED_KINDS)
+            if vote is None or commit is None or size_bytes >= recovery.MAX_PAGE_BYTES:
                 break
-            size_bytes += sum(map(len, event.definitions))
-            requests.append(
-                recovery.VotedRequest(
-                    event.dataset, event.snapshot, event.definitions, event.analyst, event.purpose
+            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose)
+            vote = vote if vote.release_id else self._select_charged_draws(vote)
+            records.append(
+                recovery.CommitRecord(
+                    *(sequence, commit.attempt, max(0, commit.time_ms), commit.kind != "commit"),
+                    *(commit.decision, vote.dataset, vote.snapshot, vote.definitions),
+                    *(vote.restricted_ids, vote.analyst, vote.purpose),
                 )
             )
-        return requests
+        return records
+
+    def _select_charged_draws(self, event: AuditEvent) -> AuditEvent:
+        """A restore also lists the draws that it only reserves, and names no analyst."""
+        drawn_ids = list_drawn_ids(event.definitions, event.restricted_ids)
+        lineage = self._machine.state.datasets[event.dataset].lineage
+        draws = map(self._machine.ledger.get_draw, get_draw_ids(lineage, event.snapshot, drawn_ids))
+        mask = [draw is not None and draw.state == "charged" for draw in draws]
+        return replace(
+            event,
+            analyst="",
+            definitions=tuple(compress(event.definitions, mask)),
+            restricted_ids=tuple(compress(event.restricted_ids, mask)),
+        )
 
     def _seal_releases(
         self, releases: Sequence[recovery.CommittedRelease]

@@ -7,7 +7,6 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.messages import (
-    ChargedStatistics,
     DatasetView,
     HistoryPage,
     HistoryQuery,
@@ -59,7 +58,6 @@ class CheckPositions(Request[list[Position]], frozen=True):
 class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
-    missing: ChargedStatistics | None = None
 
 
 class HistoryServer:
@@ -103,22 +101,10 @@ class HistoryServer:
             (state.is_cold_start_unchecked or state.is_restore_unchecked) and not is_acknowledged,
         )
 
-    def _get_checked_position(self) -> Position:
-        """After a rollback, a new position could replace the coordinator's evidence of it."""
-        machine, reporter = self._replica.machine, self._replica.wake_participant().reporter
-        if reporter is None or reporter.acknowledgement is None:
-            raise NotLeader("the coordinator has not acknowledged this leader")
-        known = reporter.acknowledgement.position
-        if not machine.is_serving or (known is not None and machine.audit.is_missing(known)):
-            raise ValueError(ROLLBACK_MESSAGE)
-        return machine.audit.get_position()
-
     async def _read_history(self, request: ReadHistory) -> HistoryPage:
         if not self._replica.is_leader:
             raise NotLeader
-        position = None if request.missing is None else self._get_checked_position()
-        query_id = secrets.randbits(62)
-        query = HistoryQuery(query_id, request.section, request.cursor, request.missing, position)
+        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor)
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
         try:

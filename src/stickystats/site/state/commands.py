@@ -311,7 +311,7 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
     is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
     # If set, the entry changes only a ledger that has this id. A delayed message has an older one.
     expected_rollback_id: bytes | None = None
-    rollback_attempt: int = 0  # As in `Acknowledgement`.
+    rollback_attempt: int = 0  # Only in logs of version 0.6.0.
 
 
 class RecordLogPosition(Entry, frozen=True, tag=70):

@@ -9,12 +9,6 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cache import SizedCache
-from stickystats.coordinator.api.lost_releases import (
-    LOST_RELEASE_DETAIL,
-    Accounts,
-    find_unreconciled_accounts,
-    may_repeat_lost_release,
-)
 from stickystats.coordinator.api.messages import (
     MAX_INLINE_DOCUMENT_BYTES,
     ApiRequest,
@@ -141,19 +135,19 @@ class ReleaseHandlers:
         """
         if request.is_body_cached:
             return None
-        unreconciled_accounts = find_unreconciled_accounts(self._backend.machine.state)
+        closed_datasets = self._list_closed_datasets()
         try:
             command, parsed = await self._parser.build_command(caller, request, key)
             if self._find_saved_release(command, parsed) is not None:
                 return None
         except (Refused, InvalidRequest):
             return None
-        return await self._submit_request(caller, command, parsed, request, unreconciled_accounts)
+        return await self._submit_request(caller, command, parsed, request, closed_datasets)
 
     async def _admit_request(self, caller: Caller, request: ApiRequest, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
         for _ in range(MAX_SCHEMA_RETRIES):
-            unreconciled_accounts = find_unreconciled_accounts(self._backend.machine.state)
+            closed_datasets = self._list_closed_datasets()
             command, parsed = await self._parser.build_command(caller, request, key)
             if (release_id := self._find_saved_release(command, parsed)) is not None:
                 if request.call is not None and key is None and parsed.pinned_id is None:
@@ -164,11 +158,15 @@ class ReleaseHandlers:
                     self._discount_repeat(caller, release_id)
                 return release_id
             release_id = await self._submit_request(
-                caller, command, parsed, request, unreconciled_accounts
+                caller, command, parsed, request, closed_datasets
             )
             if release_id is not None:
                 return release_id
         raise Problem("unavailable", "the dataset's schema changed during the request")
+
+    def _list_closed_datasets(self) -> list[str]:
+        datasets = self._backend.machine.state.datasets
+        return [name for name, dataset in datasets.items() if not dataset.is_open]
 
     def _discount_repeat(self, caller: Caller, release_id: bytes) -> None:
         if (stored := self.cache.get(release_id)) is not None and _is_small(stored):
@@ -180,23 +178,16 @@ class ReleaseHandlers:
         command: Admit,
         parsed: ParsedBody,
         request: ApiRequest,
-        unreconciled_accounts: Accounts,
+        closed_datasets: list[str],
     ) -> bytes | None:
         """As `_submit_command`, with one entry of expanded definitions per analyst at a time.
 
-        `unreconciled_accounts` was read before `command` was built.
+        `closed_datasets` was read before `command` was built.
         """
         if not self._backend.machine.registry.get_dataset(command.dataset).is_open:
             await self._wait_for_site_views(command, parsed, get_wait_s(request))
-        machine = self._backend.machine
-        if (
-            not parsed.is_pooled
-            and may_repeat_lost_release(machine, command, unreconciled_accounts)
-            and not self._is_saved_or_open(command, parsed)
-        ):
-            if may_repeat_lost_release(machine, command, find_unreconciled_accounts(machine.state)):
-                raise Problem("unavailable", LOST_RELEASE_DETAIL)
-            return None  # A repair may have recovered the release since `command` was built.
+        if command.dataset in closed_datasets and not self._is_saved_or_open(command, parsed):
+            return None  # The repair may have recovered this request under other definitions.
         if not parsed.is_expanded(len(request.body)):
             return await self._submit_command(caller, command, parsed, request.call)
         if (binding := self._create_key_binding(command, parsed)) is None:

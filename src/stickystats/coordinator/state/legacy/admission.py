@@ -15,6 +15,7 @@ from stickystats.coordinator.state.drops.redirects import MissingTarget
 from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.ledger import Demand
 from stickystats.coordinator.state.legacy.ledger import LegacyLedger
+from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.legacy.rollback import (
     confirm_requesters,
     get_max_amount,
@@ -96,6 +97,23 @@ class LegacyAdmission(Admission):
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
         return release_id
+
+    def save_recovered_release(self, request: Request, document: bytes, attempt: int) -> None:
+        """Save a release that every site had committed in `attempt`, and that a rollback lost."""
+        pending = self._state.requests.get(request.release_id)
+        if pending is not None and has_lost_outcome(self._state, self._archive, pending):
+            if pending.attempt:
+                self.ledger.refund(pending)
+            self.queue.remove_request(pending)
+        is_saved = isinstance(self._archive.get_release(request.release_id), Saved)
+        if not is_saved and request.release_id not in self._state.requests:
+            self.ledger.charge_deferred_quota(request, attempt)
+            self.ledger.charge_unreserved_request(request)
+            self.mechanisms.record_admission(request)
+            self._save_release(request, document, ())
+            self._archive.rebind_key_groups(request.release_id)
+            self._archive.add_recovered_network_id(request.dataset, request.network_snapshot_id)
+            self.retry_waiting(request.dataset)
 
     def retry_waiting(self, dataset_name: str | None = None) -> None:
         if self._state.rules_version:

@@ -44,7 +44,7 @@ class LegacyLedger(Ledger):
             return
         self._record_reopened_payer(request)
         network = self._archive.get_network(network_snapshot_id)
-        for key, (sites, cost) in self._list_uncharged_costs(request, network).items():
+        for key, (sites, cost) in self.list_uncharged_costs(request, network).items():
             for site in sites:
                 draw = (request.dataset, site, network.snapshots_by_site[site], key)
                 self._archive.put_deferred_quota(draw, self._state.last_attempt)
@@ -68,6 +68,13 @@ class LegacyLedger(Ledger):
                     costs[site] += cost
         if costs:
             self._charge_quota(request, SiteAmounts(network.record.sites, 0, costs))
+
+    def charge_unreserved_request(self, request: Request) -> None:
+        """Charge the draws of a request that holds no reservation, whatever the totals."""
+        unreserved = self.get_demand(request).unreserved
+        self.budgets.add_amounts(request.dataset, unreserved, reserved_sign=1)
+        amounts = self.charge(request, request.network_snapshot_id)
+        self._charge_quota(request, amounts)
 
     def charge_earlier_payers(
         self, request: Request, payers: Iterable[tuple[str, bytes, str]]
@@ -100,7 +107,7 @@ class LegacyLedger(Ledger):
             return
         network = self._archive.get_network(request.network_snapshot_id)
         reconciled_sites = select_reconciled_sites(state, request.dataset, network.record.sites)
-        for key, (sites, _) in self._list_uncharged_costs(request, network).items():
+        for key, (sites, _) in self.list_uncharged_costs(request, network).items():
             for site in sites:
                 draw = (request.dataset, site, network.snapshots_by_site[site], key)
                 if is_reopened:

@@ -44,11 +44,6 @@ def _charge_deferred_quotas(state: CoordinatorState, admission: Admission) -> No
 
 def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
     state.unrecovered_charges, state.min_unrecovered_charges = {}, {}
-    if (rollback := state.rollback) is not None:
-        rollback.obsolete_roster_ids, rollback.known_roster_ids = [], []
-        rollback.unreported_sites = []
-    for dataset in state.datasets.values():
-        dataset.obsolete_roster_ids = None
     _charge_deferred_quotas(state, admission)
     for request in list(state.requests.values()):
         with admission.queue.update_request(request):
@@ -59,6 +54,8 @@ def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
             if request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
                 request.source = min(sorted(request.sources), key=len)
             request.sources, request.senders = {}, {}
+            if request.rollback_id != state.rollback_id and request.has_margin:
+                admission.record_own_context(request)
             request.rollback_id, request.requires_charged_draws = b"", False
             requesters = (Requester(item.analyst, item.purpose) for item in request.requesters)
             request.requesters = list(dict.fromkeys(requesters))

@@ -1,28 +1,26 @@
 """Schemas, releases, dates and quotas after a site and the coordinator were both rolled back."""
 
+from contextlib import contextmanager
+
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.commit.release_recovery import ReleaseRecovery
+from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import HistoryQuery, ReleaseOrigin
-from stickystats.site.server.history_server import ReadHistory
+from stickystats.protocol.messages import ReleaseOrigin
 from stickystats.site.state import commands as site_commands
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
 from stickystats.site.state.policy_update import update_policy
-from stickystats.steward.reconciliation import compare_ledgers
-from stickystats.steward.restore import repair_coordinator
-from tests.coordinator.test_lost_rosters import admit_count
-from tests.coordinator.test_recovery import assert_recovered, publish_documents
 from tests.coordinator.test_schemas import create_schema, extend_schema, get_current_schema
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.simulation.test_pooled import set_max_colluding
 from tests.site.test_site_restore import list_audit_records, list_problems, lose_rows
+from tests.support.repair import admit_count, assert_recovered, finish_repair, publish_documents
 from tests.support.rollbacks import RestorableCoordinator
-from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
+from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 FIRST, SECOND = PROBE_QUERIES[:2]  # Each costs epsilon 0.1.
 CREATE_ANALYST = commands.CreateAnalyst("ada", bytes(32), quota={DATASET: "0.1"})
@@ -38,25 +36,10 @@ def site(coordinator):
     return coordinator.sites["site-a"]
 
 
-def report_charges(coordinator, site):
-    """Run the step of `reconcile --repair` that follows the recovery."""
-
-    class ReportingClient(DirectStewardClient):
-        def call_leader(self, request):
-            if not isinstance(request, ReadHistory) or request.missing is None:
-                return super().call_leader(request)
-            position = site.application.machine.audit.get_position()
-            query = HistoryQuery(1, "view", 0, request.missing, position)
-            site.application.query_history(query, lambda page: None)
-            return coordinator.exchange_messages(500)
-
-    with compare_ledgers(client := ReportingClient(coordinator, site, None)) as comparison:
-        repair_coordinator(client, comparison)
-
-
 @pytest.mark.parametrize("is_dataset_lost", [False, True])
 def test_site_restore_approves_a_reordered_schema(coordinator, site, is_dataset_lost):
-    with coordinator.roll_back_on_exit():
+    extend_schema(coordinator, create_schema("a"))
+    with coordinator.roll_back_on_exit(silent_site=site.name):
         extend_schema(coordinator, create_schema("ab"))
         coordinator.approve_offers(site.name)
     extend_schema(coordinator, create_schema("acb"))
@@ -68,13 +51,13 @@ def test_site_restore_approves_a_reordered_schema(coordinator, site, is_dataset_
     if is_dataset_lost:
         site.application.machine.state.datasets.clear()
     restore_site(coordinator, site)
-    assert site.dataset.schemas == expected and len(expected) == 3
+    assert site.dataset.schemas == expected and len(expected) == 4
 
 
 @pytest.mark.parametrize("restore_count", [1, 2])
 def test_restored_snapshot_is_bound_to_its_schema_by_digest(coordinator, site, restore_count):
     backup = save_site(site)
-    with coordinator.roll_back_on_exit():
+    with coordinator.roll_back_on_exit(silent_site="site-c"):  # The repair waits for that site.
         extend_schema(coordinator, create_schema("abc"))
         coordinator.approve_offers(site.name)
         coordinator.publish_snapshot(site.name, "s1")
@@ -91,22 +74,24 @@ def test_restored_snapshot_is_bound_to_its_schema_by_digest(coordinator, site, r
     assert "lost the schema" not in list_problems(site)
 
 
+@contextmanager
 def lose_values_and_documents(coordinator, *sites):
+    """Yield the documents once `sites` are restored. Exit rolls the coordinator back."""
     backups = list(map(save_site, sites))
     with coordinator.roll_back_on_exit():
         documents = publish_documents(coordinator, [FIRST, SECOND])
         for site, backup in zip(sites, backups, strict=True):
             roll_back_site(site, backup)
             restore_site(coordinator, site)
-    return documents
+        yield documents
 
 
 @pytest.mark.parametrize("restored_count", [1, 3])
 def test_restored_sites_compute_the_draws_of_lost_releases(coordinator, restored_count):
     sites = list(coordinator.sites.values())
-    documents = lose_values_and_documents(coordinator, *sites[:restored_count])
-    for site in sites[restored_count:]:
-        site.submit(site_commands.UpdatePolicy(DATASET, is_paused=True))
+    with lose_values_and_documents(coordinator, *sites[:restored_count]) as documents:
+        for site in sites[restored_count:]:
+            site.submit(site_commands.UpdatePolicy(DATASET, is_paused=True))
     assert_recovered(coordinator, documents)
     assert len(list_audit_records(sites[0], "repeat_release")) == len(documents)
 
@@ -135,38 +120,20 @@ def test_restored_site_computes_the_draws_of_an_earlier_roster(coordinator, site
 
 @pytest.mark.parametrize("cause", ["policy", "rows", "no vote"])
 def test_values_of_a_restored_release_leave_only_after_a_yes_vote(coordinator, site, cause):
-    documents = lose_values_and_documents(coordinator, site)
-    publications = lose_rows(site) if cause == "rows" else []
     with pytest.MonkeyPatch.context() as monkeypatch:
-        if cause == "no vote":
-            coordinator.apply_command(create_admit_command(ADMINISTRATOR, [FIRST, SECOND]))
-            monkeypatch.setattr(ReleaseRecovery, "_repeat_restored_releases", lambda *_: ())
-        site.submit(site_commands.UpdatePolicy(DATASET, is_paused=cause == "policy"))
+        with lose_values_and_documents(coordinator, site) as documents:
+            publications = lose_rows(site) if cause == "rows" else []
+            if cause == "no vote":
+                coordinator.apply_command(create_admit_command(ADMINISTRATOR, [FIRST, SECOND]))
+                monkeypatch.setattr(ReleaseCopier, "_repeat_restored_releases", lambda *_: ())
+            site.submit(site_commands.UpdatePolicy(DATASET, is_paused=cause == "policy"))
         [problem] = coordinator.recover_history("site-b")
-    assert problem.startswith("2 committed releases are not recovered: site-a has lost its values")
+    assert problem.startswith("2 releases are not recovered: site-a has lost its values")
+    assert coordinator.dataset.is_open
     publications.append("s0")
     site.submit(site_commands.UpdatePolicy(DATASET, is_paused=False))
-    assert_recovered(coordinator, documents)
-
-
-@pytest.mark.parametrize("is_analyst_lost", [False, True])
-@pytest.mark.parametrize("reporting_site_count", [0, 2, 3])
-def test_recovered_release_costs_quota_once(coordinator, is_analyst_lost, reporting_site_count):
-    if not is_analyst_lost:
-        coordinator.apply_command(CREATE_ANALYST)
-    with coordinator.roll_back_on_exit():
-        coordinator.apply_command(CREATE_ANALYST)
-        coordinator.apply_command(create_admit_command("ada", [FIRST]))
-        coordinator.change_roster("site-a", "site-b")
-    for name in SITE_NAMES[:reporting_site_count]:
-        report_charges(coordinator, coordinator.sites[name])
     assert coordinator.recover_history() == []
-    for _ in range(2):  # A client repeats the command after a leader change.
-        coordinator.apply_command(CREATE_ANALYST)
-    refusal = coordinator.submit(create_admit_command("ada", [SECOND])).refusal
-    assert refusal is not None and refusal.code == "quota_exceeded"
-    account = coordinator.machine.state.analysts["ada"].accounts[DATASET]
-    assert format_amount(account.charged) == "0.1"
+    assert_recovered(coordinator, documents)
 
 
 def test_recovery_takes_a_missing_analyst_from_another_site(coordinator, site, monkeypatch):
@@ -209,17 +176,7 @@ def test_steward_can_allow_the_pooled_release_of_an_unpinned_roster():
     assert coordinator.read_document(release_id) == document
 
 
-def test_charge_that_a_dropped_site_reports_counts_towards_the_quota(coordinator):
-    coordinator.apply_command(CREATE_ANALYST)
-    with coordinator.roll_back_on_exit():
-        coordinator.apply_command(create_admit_command("ada", [FIRST]))
-    coordinator.change_roster("site-a", "site-b")
-    report_charges(coordinator, coordinator.sites["site-c"])
-    account = coordinator.machine.state.analysts["ada"].accounts[DATASET]
-    assert format_amount(account.charged) == "0.1"
-
-
-@pytest.mark.parametrize("source", ["clock behind", "recovery", "report"])
+@pytest.mark.parametrize("source", ["clock behind", "document", "charges first"])
 def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, source):
     backup = save_site(site)
     # Every other clock reads day 0.
@@ -228,29 +185,14 @@ def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, 
     if source == "clock behind":
         coordinator.apply_command(command)
     else:
-        with coordinator.roll_back_on_exit():
+        silent_site = "site-c" if source == "charges first" else None
+        with coordinator.roll_back_on_exit(silent_site=silent_site):
             coordinator.apply_command(command)
-        if source == "report":
-            report_charges(coordinator, site)
-        assert coordinator.recover_history("site-b") == []
+        finish_repair(coordinator, silent_site)
+        finish_repair(coordinator)
     roll_back_site(site, backup)
     site.application._get_time_ms = lambda: 80 * MILLISECONDS_PER_DAY
     restore_site(coordinator, site)
     assert list(site.dataset.spending_by_day) == [40]
     [record] = list_audit_records(site, "release")
     assert (record["analyst"], record["purpose"]) == (ADMINISTRATOR, "study 7")
-
-
-def test_recovered_release_keeps_the_context_from_before_a_drop(coordinator):
-    with coordinator.roll_back_on_exit():
-        coordinator.submit(replace(create_admit_command(ADMINISTRATOR, [FIRST]), has_margin=True))
-        coordinator.settle_messages("site-c")
-        coordinator.submit(commands.ProposeRoster(DATASET, ("site-a", "site-b")))
-        coordinator.settle_messages("site-c")
-        for name in ("site-a", "site-b"):
-            coordinator.sites[name].submit(coordinator.list_approvals(name)[0].create_command(None))
-        coordinator.settle_messages("site-c")
-        network_id = coordinator.dataset.network_snapshot_id
-        assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 3)]
-    assert coordinator.recover_history() == []
-    assert coordinator.machine.archive.list_inherited_contexts(network_id) == [(1, 2), (1, 3)]

@@ -1,20 +1,19 @@
-"""A coordinator that was rolled back recovers datasets, rosters and releases from the sites."""
+"""A coordinator that was rolled back recovers datasets and releases from the sites."""
 
 import msgspec
 import pytest
 
-from stickystats.coordinator.commit import release_recovery
+from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.archive import Redirect
 from stickystats.protocol import messages, recovery
-from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.schema import encode_schema
 from stickystats.site.state import commands as site_commands
 from tests.simulation import fixtures
 from tests.simulation.attempt_calls import Commit
-from tests.simulation.direct import COORDINATOR_PEER, ROSTER, SITE_NAMES, HonestSite, create_prepare
+from tests.simulation.direct import COORDINATOR_PEER, SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SECOND_DATASET
+from tests.support.repair import assert_recovered, publish_documents
 from tests.support.rollbacks import RestorableCoordinator
 
 SECOND_SCHEMA = encode_schema(fixtures.SCHEMAS[SECOND_DATASET][0])
@@ -23,22 +22,6 @@ SECOND_SCHEMA = encode_schema(fixtures.SCHEMAS[SECOND_DATASET][0])
 @pytest.fixture
 def coordinator():
     return RestorableCoordinator()
-
-
-def publish_documents(coordinator, queries, dataset=DATASET):
-    release_ids = [coordinator.request_release(query, dataset) for query in queries]
-    documents = {item: coordinator.read_document(item) for item in release_ids}
-    assert all(documents.values())
-    return documents
-
-
-def assert_recovered(coordinator, documents):
-    accounts = coordinator.get_site_accounts()
-    assert not any(map(coordinator.read_document, documents))
-    for site in SITE_NAMES:
-        assert coordinator.recover_history(site) == []
-    assert {item: coordinator.read_document(item) for item in documents} == documents
-    assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts() == accounts
 
 
 def create_second_dataset(coordinator):
@@ -52,7 +35,7 @@ def create_second_dataset(coordinator):
 @pytest.mark.parametrize("is_restore", [True, False])
 def test_releases_on_retired_snapshots_are_recovered(coordinator, is_restore, monkeypatch):
     monkeypatch.setattr(recovery, "MAX_PAGE_EVENTS", 3)
-    monkeypatch.setattr(release_recovery, "WINDOW_RELEASE_COUNT", 2)
+    monkeypatch.setattr(commits, "WINDOW_RELEASE_COUNT", 2)
     with coordinator.roll_back_on_exit(is_restore):
         documents = publish_documents(coordinator, PROBE_QUERIES[:4])
         coordinator.publish_snapshot("site-b", "s1", retire_previous=True)
@@ -65,29 +48,15 @@ def test_releases_on_retired_snapshots_are_recovered(coordinator, is_restore, mo
     assert analyst.accounts[DATASET].charged == quota
 
 
-def test_releases_of_every_roster_and_the_latest_roster_are_recovered(coordinator):
+def test_releases_of_every_roster_are_recovered(coordinator):
     documents = {}
     with coordinator.roll_back_on_exit():
         for sites in (["site-a", "site-b"], ["site-b"], ["site-b", "site-c"], ["site-a", "site-c"]):
             documents |= publish_documents(coordinator, PROBE_QUERIES[len(documents) :][:1])
             coordinator.change_roster(*sites)
-        network_id = coordinator.dataset.network_snapshot_id
     assert_recovered(coordinator, documents)
-    assert coordinator.dataset.network_snapshot_id == network_id
-    assert not any(map(coordinator.list_approvals, SITE_NAMES))
+    coordinator.change_roster("site-a", "site-c")
     publish_documents(coordinator, PROBE_QUERIES[-1:])
-
-
-def test_withdrawn_proposal_is_not_activated(coordinator):
-    with coordinator.roll_back_on_exit():
-        coordinator.apply_command(commands.ProposeRoster(DATASET, ("site-a",)))
-        [approval] = coordinator.list_approvals("site-a")
-        coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES))
-        coordinator.sites["site-a"].submit(approval.create_command(None))
-    [problem] = coordinator.recover_history()
-    assert "site-a has no record of its activation" in problem
-    assert coordinator.recover_history() == []
-    assert coordinator.dataset.roster_id == get_roster_id(ROSTER)
 
 
 def test_recovery_keeps_a_roster_that_the_operator_chose_after_the_rollback(coordinator):
@@ -123,6 +92,7 @@ def test_lost_dataset_and_its_pooled_releases_are_recovered_after_t_changed(coor
     assert len(documents) == 2
     assert_recovered(coordinator, documents)
     assert coordinator.machine.archive.list_pooled_thresholds(network_id) == [0, 1]
+    coordinator.apply_command(commands.ProposeRoster(SECOND_DATASET, SITE_NAMES))
     assert coordinator.machine.state.datasets[SECOND_DATASET].network_snapshot_id == network_id
 
 
@@ -144,8 +114,6 @@ def test_dataset_that_the_operator_created_again_gets_the_sites_lineage(
         site.application.set_connected(COORDINATOR_PEER, True)
     coordinator.apply_command(commands.ProposeRoster(SECOND_DATASET, SITE_NAMES))
     assert not any(map(coordinator.list_approvals, SITE_NAMES))
-    # `site restore` would fail on the offer of another lineage.
-    assert (SECOND_DATASET in coordinator.query_history("site-a", "view").offers) == has_site_views
     assert_recovered(coordinator, documents)
     coordinator.apply_command(command)
     publish_documents(coordinator, PROBE_QUERIES[1:2], SECOND_DATASET)
@@ -155,34 +123,9 @@ def test_recovery_names_the_site_that_it_needs(coordinator):
     with coordinator.roll_back_on_exit(silent_site="site-c"):
         documents = publish_documents(coordinator, PROBE_QUERIES[:2])
     [problem] = coordinator.recover_history(silent_site="site-c")
-    assert problem.startswith("2 committed releases") and problem.endswith("site-c")
+    assert problem.startswith("2 releases") and problem.endswith("site-c")
     coordinator.settle_messages()
     assert_recovered(coordinator, documents)
-
-
-def test_published_release_that_a_repeated_drop_has_superseded_is_recovered(coordinator):
-    release_id = coordinator.admit_request(PROBE_QUERIES[0]).release_id
-    with coordinator.roll_back_on_exit(silent_site="site-c"):
-        coordinator.change_roster("site-a", "site-b")
-        document = coordinator.read_document(release_id)
-    assert coordinator.recover_history(silent_site="site-c")
-    assert isinstance(coordinator.machine.get_release(release_id), Redirect)
-    coordinator.settle_messages()
-    assert document
-    assert_recovered(coordinator, {release_id: document})
-
-
-def test_release_that_was_superseded_after_the_restore_keeps_its_redirect(coordinator, monkeypatch):
-    with coordinator.roll_back_on_exit():
-        publish_documents(coordinator, PROBE_QUERIES[1:2])
-    with monkeypatch.context() as patch:  # Every site commits, and nothing is published.
-        patch.setattr(coordinator.application, "finish_assembly", lambda *arguments: None)
-        release_id = coordinator.request_release(PROBE_QUERIES[0])
-        assert coordinator.sites["site-c"].get_account() == ("0.2", "0")
-        coordinator.change_roster("site-a", "site-b")
-    assert isinstance(redirect := coordinator.machine.get_release(release_id), Redirect)
-    coordinator.recover_history("site-c")
-    assert coordinator.machine.get_release(release_id) == redirect
 
 
 @pytest.mark.parametrize("was_refused", [True, False])
@@ -208,20 +151,6 @@ def test_release_that_one_site_has_not_committed_stays_unpublished(coordinator):
             site.send_calls(Commit(DATASET, prepare.attempt))
     assert coordinator.recover_history() == []
     assert coordinator.machine.get_release(prepare.release_id) is None
-
-
-def test_site_cannot_forge_a_roster_or_a_release_without_a_rollback(coordinator):
-    site, roster = coordinator.sites["site-a"], fixtures.create_roster(["site-a"], version=2)
-    with coordinator.roll_back_on_exit():
-        pass
-    assert coordinator.recover_history() == []
-    site.submit(site_commands.PinRoster(DATASET, roster))
-    prepare = create_prepare(1 << 50, PROBE_QUERIES[:1], roster)
-    site.send_calls(prepare)
-    site.send_calls(Commit(DATASET, prepare.attempt))
-    assert len(coordinator.recover_history()) == 1
-    assert coordinator.machine.get_release(prepare.release_id) is None
-    assert coordinator.dataset.roster_id == get_roster_id(ROSTER)
 
 
 def test_site_resends_values_only_for_the_release_that_it_committed():

@@ -1,0 +1,208 @@
+"""Reads from the sites' audit trails the commits of the releases that the archive lacks.
+
+A first pass lists only ids. The second reads each site's commits in the order of its audit trail,
+because the payer of a draw is the one that the first commit with that draw names.
+"""
+
+from array import array
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import islice, takewhile
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.recovery.repair.run import RepairRun, Task
+from stickystats.coordinator.state.archive import Saved
+from stickystats.protocol import recovery
+from stickystats.protocol.messages import Decision
+from stickystats.protocol.recovery import AttemptEvent, CommitRecord
+from stickystats.query.identity import list_drawn_ids
+
+WINDOW_RELEASE_COUNT = 256
+MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
+
+
+@dataclass(slots=True, eq=False)
+class LostRelease:
+    release_id: bytes  # Empty for charges that a site's restore added without a release.
+    time_ms: int
+    first_site: str | None  # `None` once a second site has listed it.
+    unread_count: int = 0  # Of its commits.
+    rank: int = 0  # By `time_ms`. It affects only how many records are in memory at once.
+    aborted_attempt: int = -1  # The coordinator ended this one after a site had committed it.
+    records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
+
+    def group_records(self) -> dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]]:
+        """Return them by dataset and definitions, and then by site in roster order."""
+        groups: dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]] = defaultdict(dict)
+        for site, record in sorted(self.records.items()):
+            groups[record.dataset, record.definitions][site] = record
+        return groups
+
+
+@dataclass(slots=True)
+class _SiteIndex:
+    """The unread commits of one site, in order. Each takes 24 bytes."""
+
+    releases: deque[LostRelease] = field(default_factory=deque)
+    sequences: "array[int]" = field(default_factory=lambda: array("Q"))  # Of vote and commit.
+
+    def add_commit(self, release: LostRelease, vote_sequence: int, sequence: int) -> None:
+        release.unread_count += 1
+        self.releases.append(release)
+        self.sequences.extend((vote_sequence, sequence))
+
+    def list_sequences(self, max_rank: int) -> tuple[tuple[int, int], ...]:
+        head = islice(self.releases, recovery.MAX_PAGE_EVENTS)
+        count = len(list(takewhile(lambda release: release.rank <= max_rank, head)))
+        sequences = self.sequences[: 2 * count]
+        return tuple(zip(sequences[::2], sequences[1::2], strict=True))
+
+
+class CommitReader:
+    """Covers the attempts from `first_attempt` on."""
+
+    def __init__(self, run: RepairRun, first_attempt: int) -> None:
+        self._run = run
+        self._state, self._archive = run.machine.state, run.machine.archive
+        self._first_attempt = first_attempt
+        self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
+        self._max_rank = 0
+        self._unsaved_ids: dict[int, bytes] = {}  # Release ids, by attempt.
+        # By site, dataset, snapshot and drawn statistic id, until that charge is logged.
+        self._first_payers: dict[tuple[str, str, str, bytes], tuple[LostRelease, str]] = {}
+        self.releases: dict[object, LostRelease] = {}  # Those that `read_window` has yet to return.
+        self.successor_ids: dict[bytes, bytes] = {}  # By the release id that each superseded.
+        self.listed_sites: set[str] = set()
+        self.sites_with_lost_time: set[str] = set()
+
+    def list_commits(self, sites: Iterable[str]) -> Task[None]:
+        cursors = {site: 0 for site in sites if site not in self.listed_sites}
+        self.listed_sites.update(cursors)
+        votes: dict[str, dict[bytes, int]] = defaultdict(dict)  # Sequences, by site and release id.
+        bare_charges = []
+        while cursors:
+            queries = {
+                site: recovery.ListCommits(self._first_attempt, cursor)
+                for site, cursor in cursors.items()
+            }
+            pages = yield from self._run.query_sites(queries, recovery.CommitPage)
+            # The sites' pages have mostly the same ids, so each is looked up once.
+            ids = {event.release_id for page in pages.values() for event in page.events}
+            lost_ids = {key for key in ids if not isinstance(self._archive.get_release(key), Saved)}
+            requests = [request for request in self._state.requests.values() if request.attempt]
+            open_attempts = {
+                n for request in requests for n in (request.attempt, *request.supersedes)
+            }
+            for site, page in pages.items():
+                if page.has_lost_time:
+                    self.sites_with_lost_time.add(site)
+                unsettled = self._state.sites[site].unsettled_attempts
+                for event in page.events:
+                    self._record_successor(event, event.release_id in lost_ids)
+                    if not event.release_id:
+                        bare_charges.append((site, event))
+                    elif event.release_id in lost_ids and (
+                        event.attempt in self._state.reopened_attempts
+                        # A commit or a settlement that is in progress logs its own charges.
+                        or not (event.attempt in open_attempts or event.attempt in unsettled)
+                    ):
+                        self._add_event(site, event, votes[site])
+            cursors = {
+                site: page.next_sequence for site, page in pages.items() if page.next_sequence
+            }
+        for site, event in bare_charges:  # Last, since a commit can name their payer.
+            release = self.releases[site, event.sequence] = LostRelease(b"", 2**63, site)
+            self._indexes[site].add_commit(release, event.sequence, event.sequence)
+        self.releases = dict(sorted(self.releases.items(), key=lambda item: item[1].time_ms))
+        for rank, release in enumerate(self.releases.values(), 1):
+            release.rank = rank
+
+    def read_window(self) -> Task[list[LostRelease]]:
+        """Return the next releases, with the record of each site that has committed them."""
+        self._max_rank += WINDOW_RELEASE_COUNT
+        while queries := {
+            site: recovery.ReadCommits(sequences)
+            for site, index in self._indexes.items()
+            if (sequences := index.list_sequences(self._max_rank))
+        }:
+            pages = yield from self._run.query_sites(queries, list[CommitRecord])
+            for site, query in queries.items():
+                index, records = self._indexes[site], pages.get(site, [])[: len(query.sequences)]
+                del index.sequences[: 2 * len(records)]
+                for record in records:
+                    self._add_record(site, index.releases.popleft(), record)
+                if not records:
+                    self._run.fail_site(site, "must be connected and serving")
+                    for release in self._indexes.pop(site).releases:
+                        release.unread_count -= 1
+        window = takewhile(lambda item: item[1].rank <= self._max_rank, self.releases.items())
+        return [self.releases.pop(key) for key, release in list(window) if not release.unread_count]
+
+    def is_confirmed(self, release: LostRelease) -> bool:
+        """Return whether more than one site's unsigned report shows that `release` was decided."""
+        if release.first_site is None or any(item.decision for item in release.records.values()):
+            return True
+        site, state = release.first_site, self._state
+        roster = self._archive.get_roster(state.datasets[release.records[site].dataset].roster_id)
+        may_lack_signature = state.needs_repair(site) and not state.are_lost_commits_signed
+        return may_lack_signature or roster.site_names == [site]
+
+    def list_earlier_payers(self, site: str, release: LostRelease) -> Iterator[tuple[bytes, str]]:
+        """Yield each drawn statistic id, with the payer in an earlier commit of it, or ""."""
+        for key in _list_draw_keys(site, release.records[site]):
+            first_release, payer = self._first_payers.get(key, (release, ""))
+            yield key[-1], "" if first_release is release else payer
+
+    def forget_payers(self, releases: list[LostRelease]) -> None:
+        """Call once the charges of `releases` are logged."""
+        for site, record in (item for release in releases for item in release.records.items()):
+            for key in _list_draw_keys(site, record):
+                self._first_payers.pop(key, None)
+
+    def _record_successor(self, event: AttemptEvent, is_unsaved: bool) -> None:
+        if is_unsaved and event.kind == "vote":
+            self._unsaved_ids[event.attempt] = event.release_id
+        for old_id in filter(None, map(self._unsaved_ids.get, event.supersedes)):
+            self.successor_ids[old_id] = event.release_id
+
+    def _add_event(self, site: str, event: AttemptEvent, votes: dict[bytes, int]) -> None:
+        release_id = event.release_id
+        if event.kind == "vote":
+            votes[release_id] = event.sequence
+            if len(votes) > MAX_OPEN_VOTES:
+                del votes[next(iter(votes))]
+        elif event.kind == "abort":
+            if release := self.releases.get(release_id):
+                release.aborted_attempt = max(release.aborted_attempt, event.attempt)
+        elif (
+            vote_sequence := event.sequence if event.kind == "restore" else votes.pop(release_id, 0)
+        ):
+            if (release := self.releases.get(release_id)) is None:
+                release = self.releases[release_id] = LostRelease(release_id, event.time_ms, site)
+            elif release.first_site != site:
+                release.first_site = None
+            self._indexes[site].add_commit(release, vote_sequence, event.sequence)
+
+    def _add_record(self, site: str, release: LostRelease, record: CommitRecord) -> None:
+        release.unread_count -= 1
+        dataset = self._state.datasets.get(record.dataset)
+        is_valid = record.definitions and len(record.restricted_ids) in (0, len(record.definitions))
+        if not is_valid or dataset is None or site not in dataset.account_offsets:
+            return
+        is_authentic = self._run.services.signer.is_decision_authentic
+        if record.decision and not is_authentic(
+            record.attempt, release.release_id, record.decision
+        ):
+            record = replace(record, decision=None)
+        release.records[site] = record
+        if self.is_confirmed(release):
+            decision = record.decision or Decision(record.analyst)
+            for key in _list_draw_keys(site, record):
+                self._first_payers.setdefault(key, (release, decision.get_payer(site, key[-1])))
+
+
+def _list_draw_keys(site: str, record: CommitRecord) -> list[tuple[str, str, str, bytes]]:
+    drawn_ids = list_drawn_ids(record.definitions, record.restricted_ids)
+    return [(site, record.dataset, record.snapshot, drawn_id) for drawn_id in drawn_ids]

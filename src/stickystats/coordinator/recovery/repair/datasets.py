@@ -1,0 +1,106 @@
+"""Copies the sites' lineages, schemas and approved rosters. A copied roster stays inactive.
+
+Lineages and schema versions are the operator's decisions, so a site can add them only in its first
+repair of an epoch.
+"""
+
+from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.schemas import get_schema_versions
+from stickystats.protocol import recovery
+from stickystats.protocol.messages import Name, SchemaPart
+from stickystats.protocol.recovery import JoinedDataset
+from stickystats.protocol.roster import Roster, get_roster_id
+from stickystats.protocol.schema_transfer import SchemaDownload
+
+
+def copy_datasets(run: RepairRun, sites: list[str]) -> Task[None]:
+    queries = dict.fromkeys(sites, recovery.ListDatasets())
+    answers = yield from run.query_sites(queries, dict[Name, JoinedDataset])
+    for site, datasets in answers.items():
+        for name, joined in datasets.items():
+            try:
+                yield from _copy_lineage(run, site, name, joined)
+                yield from _copy_approved_rosters(run, site, name, joined)
+                yield from _copy_schemas(run, site, name, joined.schema_digests)
+            except RepairError as error:
+                run.add_problem([site], f"dataset {name!r} is not fully recovered: {error}")
+
+
+def copy_roster(run: RepairRun, site: str, roster_id: bytes) -> Task[Roster]:
+    """Return the roster, which the archive then has unless it lists an unknown site."""
+    if (roster := run.machine.archive.find_roster(roster_id)) is None:
+        roster = yield from run.query_site(site, recovery.ReadRoster(roster_id), Roster)
+        if get_roster_id(roster) != roster_id or site not in roster.site_names:
+            raise RepairError(f"{site} sent another roster than {roster_id.hex()}")
+        if run.machine.state.sites.keys() >= set(roster.site_names):
+            yield from run.submit_command(commands.RecoverRoster(roster), site)
+    return roster
+
+
+def _copy_lineage(run: RepairRun, site: str, name: str, joined: JoinedDataset) -> Task[None]:
+    dataset = run.machine.state.datasets.get(name)
+    if dataset is None or dataset.lineage != joined.lineage:
+        if not run.machine.state.needs_repair(site):
+            raise RepairError("the operator must run `network create-dataset` again")
+        schema = yield from _fetch_schema(run, site, name, joined.schema_digests[0])
+        yield from run.submit_command(commands.RecoverDataset(joined.lineage, schema, joined.unit))
+
+
+def _copy_schemas(run: RepairRun, site: str, name: str, digests: tuple[bytes, ...]) -> Task[None]:
+    is_trusted = run.machine.state.needs_repair(site)
+    for index, digest in enumerate(digests):
+        known_digests = get_schema_versions(run.machine.state.datasets[name]).keys()
+        if digest not in known_digests:
+            schema = yield from _fetch_schema(run, site, name, digest)
+            may_append = is_trusted and known_digests.isdisjoint(digests[index:])
+            command = commands.RecoverSchema(name, schema, may_append)
+            yield from run.submit_command(command, None if is_trusted else site)
+
+
+def _fetch_schema(run: RepairRun, site: str, name: str, digest: bytes) -> Task[bytes]:
+    download, schema = SchemaDownload(name, digest), None
+    while schema is None:
+        part = yield from run.query_site(site, recovery.ReadSchema(download.range), SchemaPart)
+        try:
+            schema = download.add_content(part.content)
+        except ValueError as error:
+            raise RepairError(str(error)) from None
+    return schema
+
+
+def _copy_approved_rosters(
+    run: RepairRun, site: str, name: str, joined: JoinedDataset
+) -> Task[None]:
+    """The site's own restore needs them, and also the one that its pooled setting names."""
+    machine = run.machine
+    if (view := machine.registry.get_view(site, name)) and view.policy.pooled_roster_id:
+        yield from copy_roster(run, site, view.policy.pooled_roster_id)
+    for roster_id in joined.roster_versions:
+        roster = yield from copy_roster(run, site, roster_id)
+        dataset = machine.state.datasets[name]
+        active = machine.archive.get_roster(dataset.roster_id)
+        # A transitional roster has the active one's version, and some of its members.
+        is_later = roster.version > active.version or (
+            roster.version == active.version and not set(roster.members) <= set(active.members)
+        )
+        if is_later and roster_id != dataset.proposed_roster_id and machine.state.rollback_id:
+            run.add_notice(_describe_roster(roster, active))
+
+
+def _describe_roster(roster: Roster, active: Roster) -> str:
+    added = [member.name for member in roster.members if member not in active.members]
+    options = [f"--add {site}" for site in added if site not in active.site_names]
+    options += [f"--drop {site}" for site in active.site_names if site not in roster.site_names]
+    steps = [f"`network update-site` for {site}" for site in added if site in active.site_names]
+    if options:
+        steps.append(f"`network roster --dataset {roster.dataset} {' '.join(options)}`")
+    remedy = f"unless it was withdrawn or replaced, the operator repeats {' and '.join(steps)}"
+    return (
+        f"roster version {roster.version} of {roster.dataset!r} is approved, but not active; "
+        + (
+            remedy
+            if steps
+            else "it has the active one's sites, so their stewards approve that again"
+        )
+    )

@@ -1,0 +1,110 @@
+"""Applies the repair's log entries to the coordinator's replicated state."""
+
+from collections import Counter, defaultdict
+from itertools import chain
+
+from stickystats.coordinator.state.archive import Network, NetworkRecord, Saved
+from stickystats.coordinator.state.budgets import SiteAmounts
+from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases, FinishRepair
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
+from stickystats.coordinator.state.schemas import get_schema_versions
+from stickystats.privacy.amounts import parse_amount
+from stickystats.query.identity import get_statistic_id, hash_fields
+
+
+def start_repair(state: CoordinatorState) -> None:
+    """Record which attempts the lost entries can have ended. Call before `epoch` rises."""
+    requests = state.requests.values()
+    numbers = chain(
+        *((request.attempt, *request.supersedes) for request in requests),
+        *(record.unsettled_attempts for record in state.sites.values()),
+    )
+    first_attempt = min(filter(None, numbers), default=state.last_attempt + 1)
+    if state.rules_version < 2:  # Its earlier rollbacks may not have been repaired.
+        first_attempt, state.are_lost_commits_signed = 0, False
+    elif not any(map(state.needs_repair, state.sites)):
+        state.are_lost_commits_signed = True
+    state.first_lost_attempts = {
+        site: state.first_lost_attempts.get(site, 0) if state.needs_repair(site) else first_attempt
+        for site in state.sites
+        if site not in state.awaited_sites
+    }
+    state.repaired_sites = []
+
+
+def finish_repair(state: CoordinatorState, command: FinishRepair) -> None:
+    if command.epoch == state.epoch:
+        state.repaired_sites = sorted({*state.repaired_sites, *command.sites})
+        awaited_sites = set(state.awaited_sites).difference(command.sites)
+        state.awaited_sites = sorted(awaited_sites.union(command.awaited_sites))
+        for site in command.sites:
+            state.first_lost_attempts.pop(site, None)
+
+
+def has_uncharged_draws(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
+    network = Network(_create_partial_network(machine.state, release), release.snapshots, b"")
+    return bool(machine.admission.ledger.list_uncharged_costs(_create_request(release), network))
+
+
+def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
+    for site, position in command.positions.items():
+        machine.registry.record_position(site, position)
+    for release in command.releases:
+        request = _create_request(release)
+        if isinstance(machine.archive.get_release(request.release_id), Saved):
+            continue
+        if release.document:
+            _record_inherited_contexts(machine, release)
+        elif has_uncharged_draws(machine, release):
+            names = map(str.encode, chain([release.dataset], *release.snapshots.items()))
+            request.release_id, request.network_snapshot_id = b"", hash_fields("site", *names)
+            record = _create_partial_network(machine.state, release)
+            machine.archive.put_network(request.network_snapshot_id, record)
+        else:
+            continue
+        costs: dict[str, Counter[str]] = defaultdict(Counter)  # By payer, then site.
+        draws = machine.admission.add_finished_request(request, release.document)
+        for drawn_id, (sites, cost) in draws.items():
+            for site in sites:
+                costs[release.decision.get_payer(site, drawn_id)][site] += cost
+        roster_id = machine.state.datasets[release.dataset].roster_id
+        for payer in filter(None, costs):
+            amounts = SiteAmounts(tuple(costs[payer]), 0, costs[payer])
+            machine.admission.ledger.quotas.add_charge(payer, release.dataset, roster_id, amounts)
+
+
+def _create_request(release: CopiedRelease) -> Request:
+    statistic_ids = map(get_statistic_id, release.definitions)
+    return Request(
+        release.origin.release_id,
+        release.dataset,
+        release.network_snapshot_id,
+        release.definitions,
+        dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
+        [Requester(release.origin.analyst, release.origin.purpose)],
+        attempt=release.origin.attempt,
+        is_quota_per_site=True,
+        vote_time_ms=release.origin.time_ms,
+        site_times_ms=release.site_times_ms,
+        restrictions=release.restrictions,
+    )
+
+
+def _create_partial_network(state: CoordinatorState, release: CopiedRelease) -> NetworkRecord:
+    """As in `Archive.put_partial_network`, although the archive may lack the whole one."""
+    roster_id, snapshots = state.datasets[release.dataset].roster_id, release.snapshots
+    return NetworkRecord("", roster_id, 0, tuple(snapshots), tuple(snapshots.values()), ())
+
+
+def _record_inherited_contexts(machine: CoordinatorMachine, release: CopiedRelease) -> None:
+    """Let a repeat find a release that kept a larger roster's costs or schema through a drop."""
+    if inherited := release.decision.inherited_contexts:
+        dataset = machine.state.datasets[release.dataset]
+        versions = get_schema_versions(dataset)
+        contexts = [
+            (versions.get(digest, len(dataset.schemas)), count) for digest, count in inherited
+        ]
+        dataset.inherited_release_count += 1
+        for identifier in (release.network_snapshot_id, release.origin.release_id):
+            machine.archive.add_inherited_contexts(identifier, contexts)

@@ -1,0 +1,204 @@
+"""Logs the charges of each lost commit, and the document of each release that all sites committed.
+
+The sites seal their saved values again, so a document needs no rows, no vote and no new charge.
+Only a site whose own rollback lost the values computes them again, and votes.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
+from stickystats.coordinator.recovery.repair.charges import create_copies
+from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
+from stickystats.coordinator.recovery.repair.entries import has_uncharged_draws
+from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
+from stickystats.coordinator.recovery.repair.run import RepairRun, Task
+from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases
+from stickystats.coordinator.state.model import describe_sites
+from stickystats.protocol import recovery
+from stickystats.query.identity import get_statistic_id
+from stickystats.query.statistic_codec import decode_without_filter
+
+MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
+REPEAT_TIMEOUT_MS = 300_000.0
+
+
+@dataclass(slots=True, eq=False)
+class _Copy:
+    lost: LostRelease
+    entry: CopiedRelease
+
+    def get_size_bytes(self) -> int:
+        definitions = self.entry.definitions
+        word_count = sum(decode_without_filter(item).word_count for item in definitions)
+        return sum(map(len, definitions)) + 8 * word_count * len(self.entry.snapshots)
+
+
+class ReleaseCopier:
+    def __init__(self, run: RepairRun, first_attempt: int) -> None:
+        self._run = run
+        self._state, self._archive = run.machine.state, run.machine.archive
+        self._reader = CommitReader(run, first_attempt)
+        self._networks = NetworkFinder(run)
+        self._timed_out_sites: set[str] = set()
+        self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
+
+    def copy_releases(self, sites: list[str], ready_sites: list[str]) -> Task[None]:
+        """The other `ready_sites` are read only if one of `sites` has a lost commit."""
+        reader = self._reader
+        yield from reader.list_commits(sites)
+        for site in sites[:1]:  # The other members of its rosters have the same ones.
+            yield from self._networks.list_networks(site)
+        if reader.releases:
+            yield from reader.list_commits(ready_sites)
+        while reader.releases:
+            groups: dict[tuple[bytes, tuple[str, ...]], list[_Copy]] = defaultdict(list)
+            window = yield from reader.read_window()
+            for lost in window:
+                network = yield from self._networks.find_network(lost)
+                roster_id = self._check_document(lost, network)
+                for entry in create_copies(self._run.machine, reader, lost, network):
+                    groups[roster_id, tuple(entry.snapshots)].append(_Copy(lost, entry))
+            for (roster_id, _), copies in groups.items():
+                for batch in _split_batches(copies):
+                    if roster_id:
+                        yield from self._add_documents(batch)
+                    yield from self._log_batch([copy.entry for copy in batch])
+            reader.forget_payers(window)
+        for old_id, new_id in reader.successor_ids.items():
+            if not isinstance(self._archive.get_release(old_id), Saved | Redirect):
+                self._run.add_notice(
+                    f"release {old_id.hex()} no longer redirects to {new_id.hex()}; "
+                    "its analyst needs the latter id"
+                )
+
+    def _check_document(self, lost: LostRelease, network: FoundNetwork | None) -> bytes:
+        """Return the roster id if the document can be assembled. Otherwise report the cause."""
+        run, state, reader = self._run, self._state, self._reader
+        attempts = (record.attempt for record in lost.records.values())
+        if not lost.release_id or all(map(self._is_ended_by_drop, attempts)):
+            return b""
+        if network is None:
+            if any(record.is_restored for record in lost.records.values()):
+                cause = "no connected site has their network snapshot"
+                run.add_problem(lost.records, cause, 1)
+                self.awaited_sites |= state.sites.keys() - reader.listed_sites
+            return b""
+        missing_sites = network.snapshots.keys() - lost.records.keys()
+        if denying_sites := missing_sites & reader.listed_sites - run.failed_sites:
+            if denying_sites <= reader.sites_with_lost_time:
+                run.add_notice(
+                    f"{min(denying_sites)} was rolled back too, and lacks commits that other sites "
+                    "have; any release that was published returns when its request is sent again"
+                )
+            return b""
+        self.awaited_sites |= missing_sites
+        if unknown_sites := sorted(missing_sites - state.sites.keys()):
+            cause = f"the operator must invite these sites again: {describe_sites(unknown_sites)}"
+        elif missing_sites:
+            names = describe_sites(sorted(missing_sites))
+            cause = f"these sites must be connected and serving: {names}"
+        elif (recorded := self._archive.find_network(network.network_id)) is None:
+            cause = "the coordinator lacks a snapshot or a schema of theirs"
+        elif not reader.is_confirmed(lost):
+            cause = f"the operator must repeat the change to a roster of {min(lost.records)} alone"
+        else:
+            return recorded.record.roster_id
+        run.add_problem(lost.records, cause, 1)
+        return b""
+
+    def _is_ended_by_drop(self, attempt: int) -> bool:
+        """Return whether this log has every entry of the attempt, and no publication."""
+        is_reopened = attempt in self._state.reopened_attempts
+        return self._archive.has_unsettled_attempt(attempt) and not is_reopened
+
+    def _add_documents(self, batch: list[_Copy]) -> Task[None]:
+        run, sites = self._run, list(batch[0].entry.snapshots)
+        for site in sites:
+            yield from self._repeat_restored_releases(batch, site)
+        while batch:
+            queries = {
+                site: recovery.SealReleases(self._list_commits(batch, site)) for site in sites
+            }
+            answers = yield from run.query_sites(queries, recovery.SealedReleases)
+            if absent_sites := sorted(set(sites) - answers.keys()):
+                self.awaited_sites.update(absent_sites)
+                cause = f"these sites must be connected and serving: {describe_sites(absent_sites)}"
+                return run.add_problem(sites, cause, len(batch))
+            failed_sites = {
+                index: site
+                for site, answer in answers.items()
+                for index in answer.unavailable_indexes
+                if index < len(batch)
+            }
+            if not failed_sites:
+                replies = [answers[site].sealed for site in sites]
+                return (yield from self._assemble_documents(batch, replies))
+            for site in failed_sites.values():
+                cause = (
+                    f"{site} has lost its values, and needs their snapshot's rows, their roster "
+                    "and a policy that allows them; its `site audit` shows the cause"
+                )
+                run.add_problem(sites, cause, 1)
+            batch = [copy for index, copy in enumerate(batch) if index not in failed_sites]
+
+    def _repeat_restored_releases(self, batch: list[_Copy], site: str) -> Task[None]:
+        run, restored = self._run, [copy for copy in batch if copy.lost.records[site].is_restored]
+        query = recovery.RepeatReleases(self._list_commits(restored, site))
+        deadline_ms = run.now_ms + REPEAT_TIMEOUT_MS
+        while restored and site not in self._timed_out_sites:
+            if not (yield from run.query_sites({site: query}, bool)).get(site):
+                break
+            if run.now_ms >= deadline_ms:
+                self._timed_out_sites.add(site)
+            query = replace(query, is_poll=True)
+            yield from run.wait_until(lambda: False, 1000 * recovery.POLL_INTERVAL_S)
+
+    def _list_commits(self, batch: list[_Copy], site: str) -> tuple[recovery.CommittedRelease, ...]:
+        return tuple(
+            recovery.CommittedRelease(
+                copy.lost.records[site].sequence,
+                self._archive.get_network(copy.entry.network_snapshot_id).encoded,
+                tuple(map(get_statistic_id, copy.entry.definitions)),
+            )
+            for copy in batch
+        )
+
+    def _assemble_documents(self, batch: list[_Copy], replies: list[bytes]) -> Task[None]:
+        releases = [
+            OrderedRelease(
+                copy.lost.release_id, copy.entry.network_snapshot_id, copy.entry.definitions
+            )
+            for copy in batch
+        ]
+        jobs = [create_assembly_job(self._archive, release) for release in releases]
+        documents = yield from self._run.assemble_documents(jobs, replies)
+        for copy, document in zip(batch, documents, strict=True):
+            copy.entry = replace(copy.entry, document=document)
+            if not document:
+                self._run.add_problem(copy.entry.snapshots, "a site's reply is invalid", 1)
+
+    def _log_batch(self, entries: list[CopiedRelease]) -> Task[None]:
+        machine = self._run.machine
+        links = list(map(self._run.services.get_link, entries[0].snapshots))
+        if entries := [
+            item for item in entries if item.document or has_uncharged_draws(machine, item)
+        ]:
+            positions = {link.name: link.position for link in links if link.position is not None}
+            command = CopyReleases(positions, tuple(entries))
+            yield from self._run.submit_command(command, links[0].name if len(links) == 1 else None)
+
+
+def _split_batches(copies: list[_Copy]) -> Iterator[list[_Copy]]:
+    batch, size_bytes = [], 0
+    for copy in copies:
+        batch.append(copy)
+        size_bytes += copy.get_size_bytes()
+        is_full = size_bytes >= MAX_BATCH_BYTES or len(batch) == recovery.MAX_SEALED_RELEASES
+        if is_full or copy is copies[-1]:
+            yield batch
+            batch, size_bytes = [], 0

@@ -1,0 +1,143 @@
+"""Runs one repair at a time: for the sites that an epoch awaits, and for those who ask for one."""
+
+import logging
+import math
+from dataclasses import dataclass
+from itertools import chain
+
+from stickystats.consensus.interface import Peer
+from stickystats.coordinator.recovery.repair.datasets import copy_datasets
+from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
+from stickystats.coordinator.recovery.repair.run import (
+    CONNECTION_TIMEOUT_MS,
+    RESEND_TIMEOUT_MS,
+    LeaderServices,
+    RepairError,
+    RepairRun,
+    Task,
+)
+from stickystats.coordinator.state.commands import FinishRepair
+from stickystats.protocol.recovery import RepairReport
+from stickystats.query.identity import hash_fields
+
+logger = logging.getLogger(__name__)
+
+TICK_MS = 100.0
+POLL_TIMEOUT_MS = 15_000.0  # A request that nobody has polled for this long is dropped.
+RUN_ID_BYTES = 20
+MAX_PENDING_REQUESTS = 4  # Per site. A further one is accepted once one of them has its report.
+
+
+@dataclass(slots=True)
+class _Request:
+    site: str
+    polled_ms: float
+    report: RepairReport | None = None
+
+
+class RepairScheduler:
+    """Lives for one term of leadership, for which `nonce` is unique."""
+
+    def __init__(self, services: LeaderServices, nonce: bytes) -> None:
+        self._services = services
+        self._state = services.machine.state
+        self._nonce = nonce
+        self._run_count = 0
+        self._requests: dict[tuple[str, int], _Request] = {}  # By site and request id.
+        self._task: Task[None] | None = None
+        self._epoch = self._site_count = 0  # When `_due_sites` was computed.
+        self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
+        self.run: RepairRun | None = None
+        self.deadline_ms = math.inf
+
+    def poll_request(self, site: str, request_id: int, now_ms: float) -> RepairReport | None:
+        """Repair from the whole history of `site`, or of every site if it is empty.
+
+        A new `request_id` waits for the next run. Return `None` until that has finished.
+        """
+        if (request := self._requests.get((site, request_id))) is None:
+            pending_sites = [item.site for item in self._requests.values() if item.report is None]
+            if pending_sites.count(site) >= MAX_PENDING_REQUESTS:
+                return None
+            request = self._requests[site, request_id] = _Request(site, now_ms)
+            self.deadline_ms = now_ms
+        request.polled_ms = now_ms
+        return request.report
+
+    def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
+        has_new_site = self.run is None and self._site_count != len(self._state.sites)
+        # The answers of a run from an earlier epoch can predate the new fence.
+        if self._epoch != self._state.epoch or has_new_site:
+            self._reset_run()
+        for key, request in list(self._requests.items()):
+            if now_ms - request.polled_ms >= POLL_TIMEOUT_MS:
+                del self._requests[key]
+        if self.run is None and (
+            any(request.report is None for request in self._requests.values())
+            or any(self._is_site_ready(site, now_ms) for site in self._due_sites)
+        ):
+            self._run_count += 1
+            run_id = hash_fields("repair", self._nonce, self._run_count.to_bytes(8))
+            self.run = RepairRun(self._services, run_id[:RUN_ID_BYTES], now_ms)
+            self._task = self._run_repair(self.run)
+        if (run := self.run) is None or self._task is None:
+            self.deadline_ms = math.inf
+            return []
+        run.now_ms, run.output, self.deadline_ms = now_ms, [], now_ms + TICK_MS
+        try:
+            next(self._task)
+        except StopIteration:
+            self._reset_run()
+        return run.output
+
+    def _reset_run(self) -> None:
+        state = self._state
+        self.run = self._task = None
+        self._epoch, self._site_count = state.epoch, len(state.sites)
+        unrepaired_sites = [site for site in state.sites if state.needs_repair(site)]
+        self._due_sites = sorted(state.sites.keys() & {*unrepaired_sites, *state.awaited_sites})
+
+    def _is_site_ready(self, site: str, now_ms: float) -> bool:
+        """Return whether the site is fenced, and the log has its latest view."""
+        link, record = self._services.get_link(site), self._state.sites[site]
+        is_current = link.is_up(now_ms) and link.event_number <= record.event_number
+        return is_current and site not in self._state.outdated_sites
+
+    def _run_repair(self, run: RepairRun) -> Task[None]:
+        state, get_roster = self._state, run.machine.archive.get_roster
+        joined_sites = [name for name, record in state.sites.items() if record.authority]
+        # A document needs all of its sites at once, and they reconnect at nearly the same time.
+        expected_sites = {site for site in joined_sites if self._services.get_link(site).replicas}
+        for dataset in state.datasets.values():
+            expected_sites.update(get_roster(dataset.roster_id).site_names)
+        yield from run.wait_until(
+            lambda: all(self._is_site_ready(site, run.now_ms) for site in expected_sites),
+            CONNECTION_TIMEOUT_MS,
+        )
+        requests = [request for request in self._requests.values() if request.report is None]
+        requested_sites = {request.site for request in requests}
+        if "" in requested_sites:
+            requested_sites = set(joined_sites)
+        ready_sites = [site for site in state.sites if self._is_site_ready(site, run.now_ms)]
+        for site in sorted(requested_sites.difference(ready_sites)):
+            run.fail_site(site, "must be connected and serving")
+        sites = sorted(requested_sites.union(self._due_sites).intersection(ready_sites))
+        first_attempt = min((state.first_lost_attempts.get(site, 0) for site in sites), default=0)
+        try:
+            yield from copy_datasets(run, sites)
+            copier = ReleaseCopier(run, 0 if requests else first_attempt)
+            yield from copier.copy_releases(sites, ready_sites)
+            finished_sites = tuple(site for site in sites if site not in run.failed_sites)
+            if not set(finished_sites).isdisjoint(self._due_sites):
+                awaited_sites = tuple(sorted(copier.awaited_sites))
+                command = FinishRepair(state.epoch, finished_sites, awaited_sites)
+                yield from run.submit_command(command)
+        except RepairError as error:
+            for site in sites:
+                run.fail_site(site, f"is not repaired: {error}")
+        for line in chain(*run.create_report("")):
+            logger.warning("repair incomplete", extra={"reason": line})
+        for request in requests:
+            request.report = run.create_report(request.site)
+        # A failed site can be ready, and would start the next run at once.
+        yield from run.wait_until(lambda: not run.failed_sites, RESEND_TIMEOUT_MS)

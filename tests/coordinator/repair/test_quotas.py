@@ -1,0 +1,165 @@
+"""A repair gives every analyst the quota charges of the lost entries, before any new request."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.coordinator.recovery.repair import commits
+from stickystats.coordinator.state import commands
+from stickystats.protocol.messages import Commit
+from stickystats.site.state.ledger import Ledger
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.simulation.test_pooled import set_max_colluding
+from tests.support.repair import (
+    admit_count,
+    assert_recovered,
+    commit_without_document,
+    create_analysts,
+    finish_repair,
+    get_quota_charges,
+    request_as,
+)
+from tests.support.rollbacks import RestorableCoordinator
+
+FIRST, SECOND, THIRD = PROBE_QUERIES[:3]  # Each costs epsilon 0.1.
+
+
+@pytest.fixture
+def coordinator():
+    coordinator = RestorableCoordinator()
+    create_analysts(coordinator, "0.2", "ada", "ben")
+    return coordinator
+
+
+def omit_decisions(monkeypatch):
+    """Have the sites record their commits as version 0.6.0 did."""
+    commit = Ledger.commit
+
+    def commit_without_decision(ledger, dataset, entry):
+        commit(ledger, dataset, replace(entry, decision=None))
+
+    monkeypatch.setattr(Ledger, "commit", commit_without_decision)
+
+
+def get_refusal_code(coordinator, analyst, query):
+    refusal = coordinator.submit(create_admit_command(analyst, [query])).refusal
+    return refusal and refusal.code
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_lost_charge_counts_only_against_its_own_analyst(coordinator, is_restore):
+    with coordinator.roll_back_on_exit(is_restore, silent_site="site-c"):
+        request_as(coordinator, "ada", FIRST, SECOND)
+    assert get_refusal_code(coordinator, "ada", THIRD) == "unavailable"
+    for _ in range(100):
+        coordinator.exchange_messages(100)
+        assert get_refusal_code(coordinator, "ada", THIRD) in ("unavailable", "quota_exceeded")
+    assert get_refusal_code(coordinator, "ada", THIRD) == "quota_exceeded"
+    assert coordinator.read_document(request_as(coordinator, "ben", *PROBE_QUERIES[2:4]))
+
+
+@pytest.mark.parametrize("has_decisions", [False, True])
+@pytest.mark.parametrize("is_site_added", [False, True])
+@pytest.mark.parametrize("is_clock_reversed", [False, True])
+def test_free_repeat_stays_free(
+    coordinator, monkeypatch, has_decisions, is_site_added, is_clock_reversed
+):
+    """One of the two releases needs a site that connects late."""
+    monkeypatch.setattr(commits, "WINDOW_RELEASE_COUNT", 1)
+    if not has_decisions:
+        omit_decisions(monkeypatch)
+    first_roster, second_roster = (SITE_NAMES, SITE_NAMES[:2])[:: -1 if is_site_added else 1]
+    coordinator.change_roster(*first_roster)
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        with monkeypatch.context() as patch:
+            for site in coordinator.sites.values() if is_clock_reversed else ():
+                patch.setattr(site.application._responder, "_get_time_ms", lambda: 1000)
+            release_ids = [request_as(coordinator, "ada", FIRST)]
+        coordinator.change_roster(*second_roster)
+        release_ids.append(request_as(coordinator, "ben", FIRST, SECOND))
+        documents = {item: coordinator.read_document(item) for item in release_ids}
+        expected = get_quota_charges(coordinator, "ada", "ben")
+    finish_repair(coordinator, "site-c")
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
+    assert_recovered(coordinator, documents)
+    assert get_quota_charges(coordinator, "ada", "ben") == expected
+
+
+@pytest.mark.parametrize("is_pending_at_backup", [False, True])
+def test_first_decided_attempt_pays_although_the_other_committed_first(
+    coordinator, is_pending_at_backup
+):
+    disks = coordinator.copy_disks()
+    with coordinator.withhold_calls(Commit, *SITE_NAMES) as calls:
+        request_as(coordinator, "ada", FIRST)
+        calls.clear()
+        release_id = coordinator.submit(create_admit_command("ben", [FIRST, SECOND])).release_id
+        disks = coordinator.copy_disks() if is_pending_at_backup else disks
+        finish_repair(coordinator)
+    unique_calls = {(site.name, call.call_id): (site, call) for site, call in calls}
+    for _, (site, call) in sorted(unique_calls.items(), reverse=True):
+        site.receive(call)
+        site.flush()
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
+
+
+def test_analyst_who_is_created_again_keeps_the_charges(coordinator):
+    with coordinator.roll_back_on_exit():
+        create_analysts(coordinator, "0.1", "eve")
+        request_as(coordinator, "eve", FIRST)
+    create_analysts(coordinator, "0.1", "eve", "eve")  # A client repeats it after a leader change.
+    assert get_refusal_code(coordinator, "eve", SECOND) == "quota_exceeded"
+    assert get_quota_charges(coordinator, "eve") == ["0.1"]
+
+
+def test_repeat_after_a_drop_and_the_late_document_cost_quota_once(coordinator):
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        release_id = request_as(coordinator, "ada", FIRST, SECOND)
+        document = coordinator.read_document(release_id)
+    dropped_site = coordinator.sites.pop("site-c")
+    finish_repair(coordinator)
+    coordinator.change_roster(*SITE_NAMES[:2])
+    assert coordinator.read_document(request_as(coordinator, "ada", FIRST, SECOND))
+    assert get_refusal_code(coordinator, "ada", THIRD) == "quota_exceeded"
+    coordinator.sites["site-c"] = dropped_site
+    assert_recovered(coordinator, {release_id: document})
+    assert get_quota_charges(coordinator, "ada") == ["0.2"]
+
+
+def test_signed_commit_at_one_site_costs_quota(coordinator):
+    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
+        release_id = request_as(coordinator, "ada", FIRST)
+    assert_recovered(coordinator, {release_id: None})
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+    assert coordinator.read_document(request_as(coordinator, "ada", FIRST))
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+def test_abandoned_pooled_release_costs_no_quota():
+    coordinator = RestorableCoordinator("rho")
+    for site in coordinator.sites.values():
+        set_max_colluding(site, 0)
+    coordinator.settle_messages()
+    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, "site-c"):
+        release_id = admit_count(coordinator, "pooled")
+        coordinator.settle_messages()
+        coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
+        coordinator.approve_offers()
+        roster_id = coordinator.dataset.proposed_roster_id
+        coordinator.apply_command(commands.AbandonReleases(DATASET, roster_id, (release_id,)))
+        assert coordinator.sites["site-a"].dataset.charged
+    assert_recovered(coordinator, {release_id: None})
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+
+
+def test_pending_release_leaves_no_quota_reserved(coordinator):
+    release_id = commit_without_document(coordinator, lambda: request_as(coordinator, "ada", FIRST))
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+    coordinator.change_roster(*SITE_NAMES[:2])
+    assert coordinator.read_document(release_id)
+    assert coordinator.read_document(request_as(coordinator, "ada", SECOND))
+    assert get_quota_charges(coordinator, "ada") == ["0.2"]
