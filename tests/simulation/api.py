@@ -12,6 +12,7 @@ from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.identity import get_release_id, get_statistic_id
 from tests.simulation.scheduler import run_coroutine
 
 INVALID_REQUEST = "invalid_request"
@@ -26,6 +27,15 @@ async def _run_job(analyst, size_bytes, job, **options):
     return _call_cached(job.func, *job.args) if job.func is canonicalize_body else job()
 
 
+def _check_dataset_is_open(machine, command):
+    """As the release handler does, refuse a new request to a closed dataset without an entry."""
+    if not machine.state.datasets[command.dataset].is_open:
+        statistic_ids = list(map(get_statistic_id, command.definitions))
+        release_id = get_release_id(machine.admission.resolve_network(command), statistic_ids)
+        if not machine.admission.is_admitted(release_id):
+            machine.registry.check_dataset_is_open(command.dataset)
+
+
 def submit_body(node, analyst, body, key, **changes):
     """Return a future for the `Outcome`, as `Node.request` does. `changes` alter the command."""
 
@@ -35,6 +45,7 @@ def submit_body(node, analyst, body, key, **changes):
         try:
             caller = Caller(analyst, False, None)
             command, _ = run_coroutine(parser.build_command(caller, request, key))
+            _check_dataset_is_open(coordinator.machine, command)
         except Refused as error:
             refusal = error.refusal
         except InvalidRequest as error:

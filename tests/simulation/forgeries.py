@@ -1,9 +1,12 @@
 """What a lying site can report without the coordinator's key."""
 
+import msgspec
 from msgspec.structs import replace
 
 from stickystats.protocol import messages
+from stickystats.protocol.recovery import CommitRecord
 from tests.simulation.analysts import ANALYST_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR
 
 
 def forge_position(random, position):
@@ -35,3 +38,19 @@ def forge_status(world, status):
     world.counters["commit proof forged"] += 1
     proofs = {number: forge_decision(world) for number in world.attempt_datasets}
     return replace(status, commit_proofs=proofs | status.commit_proofs)
+
+
+def forge_payers(world, answer):
+    """Name another payer in the record of each commit that has a second site."""
+    try:
+        records = msgspec.msgpack.decode(answer.body, type=list[CommitRecord])
+    except msgspec.ValidationError:  # It answers another query.
+        return answer
+    for index, record in enumerate(records):
+        model = world.models[record.dataset]
+        if record.decision and len((attempt := model.attempts[record.attempt]).snapshots) > 1:
+            world.counters["payer forged"] += 1
+            decision = replace(record.decision, payer=ADMINISTRATOR)
+            records[index] = replace(record, analyst=ADMINISTRATOR, decision=decision)
+            attempt.may_cost_no_quota |= not attempt.is_published
+    return replace(answer, body=messages.encode(records))

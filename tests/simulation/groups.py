@@ -15,7 +15,7 @@ from stickystats.site.server.workers import compute_noisy_values
 from stickystats.site.state import commands as site_commands
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
 from tests.simulation.fixtures import Table, get_site_keys
-from tests.simulation.forgeries import forge_status
+from tests.simulation.forgeries import forge_payers, forge_status
 from tests.simulation.hosts import Group
 from tests.simulation.log_observer import LogObserver
 from tests.simulation.replay import serve_reads
@@ -105,9 +105,6 @@ class SiteGroup(Group):
 
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world
-        if isinstance(message, messages.Status) and message.log_position and self._draw_forgery():
-            forged = messages.encode(forge_status(world, message))
-            world.network.send(node, world.network.nodes[peer.replica], forged)
         if not isinstance(message, messages.Reply):
             return
         body, answer = world.call_bodies[message.call_id], message.answer
@@ -125,9 +122,17 @@ class SiteGroup(Group):
         if isinstance(answer, messages.Committed) and answer.sealed:
             world.models[body.dataset].check_sealed_reply(self.name, body, answer.sealed)
 
-    def _draw_forgery(self):
-        world = self.world
-        return self is world.groups[1] and world.random.random() < world.profile.forgery_rate
+    def forge_message(self, node, peer, payload):
+        world, rate = self.world, self.world.profile.forgery_rate
+        if rate and self is world.groups[1] and world.random.random() < rate:
+            message = messages.decode_site_message(payload)
+            if isinstance(message, messages.RecoveryAnswer):
+                return messages.encode(forge_payers(world, message))
+            if isinstance(message, messages.Status) and message.log_position:
+                # Sent in addition, because a site that never reports the truth may stall a dataset.
+                forged = messages.encode(forge_status(world, message))
+                world.network.send(node, world.network.nodes[peer.replica], forged)
+        return payload
 
     def _send_conflicting_calls(self, node, peer, dataset, attempt):
         """Act as a cheating coordinator that asks for both the values and the refund."""

@@ -244,6 +244,7 @@ class Node:
                 return False
             if not payload.startswith(PATH_PREFIX):
                 self.group.inspect_message(self, peer, payload)
+                payload = self.group.forge_message(self, peer, payload)
             network.send(self, network.nodes[peer.replica], payload)
         return True
 
@@ -301,6 +302,10 @@ class Group:
 
     def inspect_message(self, node, peer, payload):
         raise NotImplementedError
+
+    def forge_message(self, node, peer, payload):
+        """Return the payload to send instead of `payload`."""
+        return payload
 
     def inspect_command(self, application, command):
         pass

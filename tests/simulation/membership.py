@@ -86,10 +86,9 @@ class Operator:
                 outcome = yield node.request(
                     lambda app, resolve, item=command: app.submit(item, resolve)
                 )
-                is_refused = (
-                    outcome and outcome.refusal and not isinstance(command, AbandonReleases)
-                )
-                require(not is_refused, f"P8: {command} was refused: {outcome}")
+                if outcome and outcome.refusal and not isinstance(command, AbandonReleases):
+                    is_closed = outcome.refusal.code == "unavailable" and coordinator.rollback_count
+                    require(is_closed, f"P8: {command} was refused: {outcome}")
 
     def is_idle(self):
         machine = self._world.coordinator.get_leader().application.machine

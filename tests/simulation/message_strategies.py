@@ -40,6 +40,8 @@ def _convert_type(info, values_by_field):
             return st.binary(min_size=info.min_length or 0, max_size=min(info.max_length or 40, 40))
         case inspect.ListType() | inspect.VarTupleType():
             return st.lists(convert(info.item_type), max_size=4)
+        case inspect.FrozenSetType():
+            return st.frozensets(convert(info.item_type), max_size=4)
         case inspect.TupleType():
             return st.tuples(*map(convert, info.item_types))
         case inspect.DictType():

@@ -480,6 +480,13 @@ class Model:
         numbers = {attempt.call.attempt, *attempt.call.supersedes}
         return bool(numbers & self.lost_closed_numbers or numbers & self.conflicted_numbers)
 
+    def _is_vote_lost_twice(self, attempt):
+        """Return whether a site can have lost its yes vote, and the coordinator its signature."""
+        return any(
+            self.sites[name].has_double_rollback and self.may_have_lost(name, attempt)
+            for name in attempt.votes[False]
+        )
+
     def check_refuse(self, number, charged_sites):
         if number in self.withdrawn_numbers and number not in self.closed_numbers:
             self.closed_numbers.add(number)
@@ -489,7 +496,8 @@ class Model:
         self._counters["attempt aborted"] += 1
         self._counters["attempt in doubt refused"] += bool(attempt.in_doubt_sites)
         self._counters["charge kept after a refusal"] += bool(charged_sites)
-        if self._was_ended(attempt):  # The audit requires that a lost release is recovered.
+        # The audit requires that a lost release is recovered.
+        if self._was_ended(attempt) or self._is_vote_lost_twice(attempt):
             self._check_charged_sites(attempt, charged_sites)
         else:
             self._check_refusal_charges(attempt, charged_sites)

@@ -72,7 +72,6 @@ class Profile:
     extends_schema: bool
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
-    reports_charges_first: bool = False  # As in a repair whose recovery has to wait for a member.
     isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
@@ -279,8 +278,8 @@ PRESETS = {
         "fault_interval_ms": 30,
         "query_count": 36,
     },
-    "lost_charges": _PROTOCOL
-    | {"rollback_targets": ("coordinator",), "query_count": 36, "reports_charges_first": True},
+    "forgeries": _PROTOCOL
+    | {"rollback_targets": ("coordinator",), "query_count": 36, "forgery_rate": 1, "scan_ms": 250},
     "lost_quotas": _PROTOCOL
     | {"rollback_targets": ("coordinator",), "query_count": 36, "quota_count": 4},
     "incarnations": _PROTOCOL

@@ -99,12 +99,9 @@ class Simulation:
             self.scheduler.run_task(self._run_faulty_workload(), 2 * self.profile.duration_ms)
             self._run_phase(self._wait_for_recovery())
             self._run_phase(self._recover_dropped_sites())
-            if self.coordinator.rollback_count:
-                self._run_phase(self._repair_coordinator())
+            self._run_phase(self._wait_for_repair())
             for dataset in self._datasets:
                 self._run_phase(dataset.probe_budgets())
-            if self.coordinator.rollback_count:
-                self._run_phase(self._wait_for_recovered_charges())
             self._run_phase(self._wait_for_recovery())
             self._audit_ledgers()
         finally:
@@ -208,15 +205,14 @@ class Simulation:
 
         yield from wait_until(lambda: self.is_quiescent() and is_settled())
 
-    def _repair_coordinator(self):
-        stewards = self._datasets[0].stewards.values()
-        yield from self.run_concurrently(steward.repair_coordinator() for steward in stewards)
+    def _wait_for_repair(self):
+        """An epoch's repair needs neither the operator nor a steward."""
 
-    def _wait_for_recovered_charges(self):
-        """After the repair, no amount may keep counting against every quota."""
-        yield from wait_until(
-            lambda: (state := self.get_coordinator_state()) and not state.unrecovered_charges
-        )
+        def is_repaired():
+            state = self.get_coordinator_state()
+            return not state.awaited_sites and not any(map(state.needs_repair, state.sites))
+
+        yield from wait_until(lambda: self.is_quiescent() and is_repaired())
 
     def run_concurrently(self, generators):
         results = []

@@ -219,6 +219,7 @@ class Steward:
                 self._model.is_rollback_detected = True
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
+                    self._world.start_work(self.repair_coordinator(), self._group)
                 continue
             if self._has_unaccounted_time():
                 yield from self._account_for_lost_time()
