@@ -30,7 +30,7 @@ from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release, is_forbidden, is_rejected
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
+from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record, is_rolled_back
 from tests.support import oracle
 
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
@@ -83,12 +83,32 @@ def _check_pooled_variances(statistic: Json, result: Json) -> None:
             )
 
 
+def _may_be_lost(history: History, release_id: str | None) -> bool:
+    """Return whether an unpublished id dates from entries that the coordinator has lost."""
+    calls = (call for call in history.calls if release_id and call.fields.get("id") == release_id)
+    first = next(calls, None)
+    is_lost = first and history.overlaps_action("lost_log", first.start_s, first.end_s)
+    return bool(is_lost) and release_id not in history.releases
+
+
+def _is_aborted_by_epoch(history: History, calls: list[Call]) -> bool:
+    accepted = [call for call in calls if call.status == 202]
+    return is_rolled_back(calls[-1]) and any(
+        not accepted or accepted[-1].start_s < repair.end_s
+        for repair in history.get_actions("repair")
+    )
+
+
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
         is_unauthenticated = call.status == 401 and call.analyst == REVOKED_ANALYST
         is_invalid = call.status == 400 and call.has_syntax_error
         is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
+        is_expected |= call.status == 404 and (
+            history.overlaps_action("repair", call.start_s, call.end_s)
+            or _may_be_lost(history, call.release_id)
+        )
         if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"
 
@@ -110,7 +130,8 @@ def check_estimates_find_saved_releases(history: History) -> Iterator[str]:
     for estimate in history.record.select_events(Estimate):
         expected = {"id": estimate.release_id, "saved": True, "cost": "0", "refusals": []}
         actual = {name: estimate.fields.get(name) for name in expected}
-        if estimate.status not in (0, 429, 503) and actual != expected:
+        may_be_lost = history.overlaps_action("repair", estimate.start_s, estimate.start_s)
+        if estimate.status not in (0, 429, 503) and actual != expected and not may_be_lost:
             yield f"the release was saved, but then: {estimate}"
 
 
@@ -127,7 +148,13 @@ def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
             if call.snapshot == snapshot and call.idempotency_key is None
         ]
         for call in (*calls, *pinned_posts):
-            if call.start_s > release.first_seen_s and call.status not in (0, 200, 429, 503):
+            is_missing = call.start_s > release.first_seen_s and call.status not in (
+                0,
+                200,
+                429,
+                503,
+            )
+            if is_missing and not history.overlaps_action("repair", call.start_s, call.end_s):
                 yield f"release {release.id} was saved at {release.first_seen_s}, but then: {call}"
     if lost_ids := history.releases.keys() - set(history.catalogue.release_ids):
         yield f"the catalogue lacks saved releases {sorted(lost_ids)}"
@@ -160,7 +187,7 @@ def check_idempotency_keys(history: History) -> Iterator[str]:
         if call.idempotency_key is not None:
             key = (call.analyst, call.idempotency_key)
             calls_by_key[key].append(call)
-            if call.status == 200:
+            if call.status == 200 and key not in history.lost_keys:
                 bindings.setdefault(key, call)
     for key, calls in calls_by_key.items():
         requests = {history.request_ids[call.request_number] for call in calls}
@@ -182,7 +209,7 @@ def check_requests_publish_once(history: History) -> Iterator[str]:
     for statistic_ids, release_count in release_counts.items():
         posts = [call for call in history.posts[statistic_ids] if not is_rejected(call)]
         keys = {(x.analyst, x.idempotency_key or index) for index, x in enumerate(posts)}
-        if release_count > len(keys):
+        if release_count > len(keys) + len(keys & history.lost_keys):
             yield f"{release_count} releases were published for {posts}"
 
 
@@ -244,7 +271,11 @@ def check_accepted_requests_finish(history: History) -> Iterator[str]:
     for release_id in history.calls_by_release.keys() | set(history.catalogue.release_ids):
         calls = history.calls_by_release.get(release_id, [])
         statuses = {x.url: x.status for x in calls if x.is_final and x.method == "GET"}
-        if statuses.keys() != urls or set(statuses.values()) not in ({200}, {308}, {409}):
+        outcomes = set(statuses.values())
+        is_finished = outcomes in ({200}, {308}, {409})
+        is_finished |= outcomes == {404} and _may_be_lost(history, release_id)
+        is_finished |= outcomes == {503} and _is_aborted_by_epoch(history, calls)
+        if statuses.keys() != urls or not is_finished:
             yield f"release {release_id} ends with statuses {statuses}"
     probes = [call for call in history.calls if call.is_final and call.method == "POST"]
     if not probes or probes[-1].status != 200:

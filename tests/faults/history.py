@@ -83,7 +83,6 @@ class History:
     def __init__(self, record: Record):
         self.record = record
         self.calls: list[Call] = sorted(record.select_events(Call), key=lambda call: call.end_s)
-        self.coordinator_samples: list[CoordinatorSample] = record.select_events(CoordinatorSample)
         self.faults: list[Fault] = sorted(record.select_events(Fault), key=lambda x: x.start_s)
         (self.catalogue,) = record.select_events(Catalogue)
         self.lineage = bytes.fromhex(next(iter(self.catalogue.rosters.values()))["lineage"])
@@ -93,6 +92,12 @@ class History:
         self.actions: dict[tuple[str, str], list[Action]] = defaultdict(list)
         for action in record.select_events(Action):
             self.actions[action.kind, action.site].append(action)
+        self.coordinator_samples: list[CoordinatorSample] = [
+            sample
+            for sample in record.select_events(CoordinatorSample)
+            if not self.overlaps_action("repair", sample.start_s, sample.end_s)
+        ]
+        self.lost_keys = self._find_lost_keys()
         self.statistics: dict[bytes, Json] = {}  # The analyst's first spelling, by statistic id.
         self.request_ids = {
             request.number: self._index_request(request)
@@ -158,6 +163,9 @@ class History:
     def get_actions(self, kind: str) -> list[Action]:
         return [x for key, actions in self.actions.items() if key[0] == kind for x in actions]
 
+    def overlaps_action(self, kind: str, start_s: float, end_s: float) -> bool:
+        return any(x.start_s <= end_s and start_s <= x.end_s for x in self.get_actions(kind))
+
     def get_interrupted_statistics(self, actions: list[Action]) -> set[bytes]:
         """Return the statistics of requests that can have been open during one of `actions`."""
         posts = (post for action in actions for post in self.iterate_interrupted_posts(action))
@@ -173,6 +181,17 @@ class History:
                     if x.end_s < action.start_s
                 ):
                     yield call
+
+    def list_rolled_back_posts(self) -> list[Call]:
+        """Return those that can have been open when the coordinator lost its latest entries."""
+        return [
+            post
+            for loss, repair in zip(
+                self.get_actions("lost_log"), self.get_actions("repair"), strict=False
+            )
+            for post in self.iterate_interrupted_posts(repair)
+            if post.start_s < loss.end_s
+        ]
 
     def get_possible_snapshots(self, post: Call, site: str, deadline_s: float) -> set[str]:
         """Return the snapshots of `site` on which `post` can have been admitted by `deadline_s`."""
@@ -190,6 +209,19 @@ class History:
         """Return the index of the first sample that began after `time_s`, or of the last one."""
         samples = self.site_samples[site]
         return min(bisect_left(samples, time_s, key=lambda x: x.start_s), len(samples) - 1)
+
+    def _find_lost_keys(self) -> set[tuple[str, str]]:
+        """Return each analyst and idempotency key whose binding a rollback can have lost."""
+        bound_keys, lost_keys = set(), set()
+        for call in self.calls:
+            key = (call.analyst, call.idempotency_key)
+            if call.idempotency_key is None or key in bound_keys:
+                continue
+            if self.overlaps_action("lost_log", call.start_s, call.end_s):
+                lost_keys.add(key)
+            elif call.status == 200:
+                bound_keys.add(key)
+        return lost_keys
 
     def _index_request(self, request: Request) -> StatisticIds:
         fields = {"dataset": DATASET, "output": request.output, "statistics": request.statistics}

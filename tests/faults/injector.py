@@ -17,8 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
-from decimal import Decimal
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -30,9 +29,9 @@ from stickystats.cluster.site_keys import replace_site_keys
 from stickystats.cluster.status import get_cluster_status
 from stickystats.steward.operations import get_dataset_status
 from tests.faults.machines import relay_group
-from tests.faults.record import Action, Failure, Fault, RecordWriter
+from tests.faults.record import NETWORK, Action, Failure, Fault, RecordWriter
 from tests.faults.rosters import Operator
-from tests.faults.stewards import AMPLE_BUDGET, change_source
+from tests.faults.stewards import change_source, raise_budget
 from tests.faults.throttle import pause_processes, signal_processes, throttle_process_trees
 from tests.support.network import Network, run_command, wait_until
 from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
@@ -64,6 +63,7 @@ class Injector:
         self._free_groups = list(groups)
         self._nodes = [node for group in groups for node in network.get_names(group)]
         self._lock = threading.Lock()
+        self._rollback_lock = threading.Lock()
 
     def inject_faults(self, names: Sequence[str], duration_s: float, interval_s: float) -> None:
         """Inject every fault of `names` at least once, and continue for `duration_s`."""
@@ -80,7 +80,8 @@ class Injector:
                         return
                     group = self._take_group(name)
                 try:
-                    self.inject_fault(name, group)
+                    with self._rollback_lock if name in EXCLUSIVE_FAULTS else nullcontext():
+                        self.inject_fault(name, group)
                 except (TimeoutError, RuntimeError) as error:
                     return self.writer.write_event(Failure(f"fault {name} on {group}: {error}"))
                 self._free_groups.append(group)
@@ -132,10 +133,12 @@ class Injector:
         time.sleep(self.random.uniform(*FAULT_DURATION_RANGE_S))
 
     def _take_group(self, fault_name: str) -> str:
+        if fault_name == "roll_back_coordinator":
+            wait_until(lambda: "coordinator" in self._free_groups, 2 * RECOVERY_TIMEOUT_S)
         sites = [group for group in self._free_groups if group != "coordinator"]
         can_use_coordinator = len(sites) < len(self._free_groups) and fault_name not in SITE_FAULTS
         is_coordinator = can_use_coordinator and (
-            not sites or fault_name in CHILD_FAULTS or self.random.random() < 0.45
+            not sites or fault_name in COORDINATOR_FAULTS or self.random.random() < 0.45
         )
         group = "coordinator" if is_coordinator else self.random.choice(sites)
         self._free_groups.remove(group)
@@ -357,6 +360,35 @@ def roll_back_site(injector: Injector, group: str) -> Iterator[list[str]]:
 
 
 @contextmanager
+def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Lose some seconds of releases and a roster change, which the operator then repeats."""
+    network, writer, operator = injector.network, injector.writer, injector.operator
+
+    def is_repaired() -> bool:
+        return not run_command(
+            "network", "repair", network.directory / group, check=False
+        ).returncode
+
+    with operator.action_lock:
+        backup_s, disks = writer.get_time_s(), save_group(network, group)
+        saved_members = operator.list_members()
+        time.sleep(FAULT_DURATION_RANGE_S[1])
+        operator.change_roster()
+        injector.wait_randomly()
+        start_s = writer.get_time_s()
+        network.kill_node(*disks)
+        writer.write_event(Action("lost_log", NETWORK, "", backup_s, writer.get_time_s()))
+        roll_back_group(network, disks)
+        injector.start_group(group)
+        operator.repeat_lost_change(saved_members, start_s)
+        wait_until(is_repaired, RECOVERY_TIMEOUT_S, "the coordinator is repaired")
+        writer.write_event(Action("repair", NETWORK, "", start_s, writer.get_time_s()))
+    for directory in disks.values():
+        shutil.rmtree(directory)
+    yield list(disks)
+
+
+@contextmanager
 def restore_site_backup(injector: Injector, group: str) -> Iterator[list[str]]:
     """Replace every disk with a backup, which has no store, and publish the current rows again."""
     network, writer, steward = injector.network, injector.writer, injector.stewards[group]
@@ -378,8 +410,7 @@ def _restore_site(injector: Injector, group: str, disks: dict[str, Path], start_
     network, writer, steward = injector.network, injector.writer, injector.stewards[group]
     command = ("site", "restore", network.directory / group, "--yes")
     injector.wait_randomly()
-    # A restore keeps the lower total, so this change leaves the same total either way.
-    steward.set_budget(Decimal(AMPLE_BUDGET + steward.budget_change_count))
+    raise_budget(steward)
     with steward.sample_lock:
         roll_back_group(network, disks)
         wait_until_stopped(network, group)
@@ -496,6 +527,7 @@ FAULTS: dict[str, Callable] = {
     "reboot_group": reboot_group,
     "lose_copy": lose_only_other_copy,
     "roll_back_site": roll_back_site,
+    "roll_back_coordinator": roll_back_coordinator,
     "restore_backup": restore_site_backup,
     "damage_log": partial(damage_file, "log/*.log"),
     "damage_database": partial(damage_file, "records.sqlite*"),
@@ -511,4 +543,14 @@ SITE_FAULTS = {
     "kill_drifted",
     "replace_keys",
 }
-CHILD_FAULTS = {"kill_children", "pause_children"}  # They go to the coordinator if it is free.
+# They go to the coordinator if it is free.
+COORDINATOR_FAULTS = {"kill_children", "pause_children", "roll_back_coordinator"}
+# A site's cold start during a rollback of the coordinator counts as a rollback of both, which can
+# lose confirmed data. The simulator has that case.
+EXCLUSIVE_FAULTS = {
+    "roll_back_coordinator",
+    "roll_back_site",
+    "restore_backup",
+    "reboot_group",
+    "lose_copy",
+}

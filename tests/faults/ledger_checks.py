@@ -6,11 +6,12 @@ from decimal import Decimal
 from itertools import pairwise, product
 
 from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
+from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from tests.faults.analysts import ADMINISTRATOR
 from tests.faults.drift_checks import list_possible_drifts
 from tests.faults.history import History, is_forbidden
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
-from tests.faults.record import NETWORK, Action, Call, Json, Ledger
+from tests.faults.record import NETWORK, Action, Call, CoordinatorSample, Json, Ledger
 from tests.faults.redaction_checks import is_sender_refused, list_redacted_posts
 
 
@@ -133,11 +134,16 @@ def check_charges_match_documents(history: History) -> Iterator[str]:
     """A site has charged each draw of a published release once, at its cost, and nothing else.
 
     One exception is a request whose rows a site lost and then retired: values may have left, so
-    sites keep its charge although it is refused. The other is a site that committed as it was
-    dropped, in which case the remaining sites have published the statistic. A drop starts a pooled
-    request afresh, so every site can have committed one that the drop interrupted.
+    sites keep its charge although it is refused. Another is a site that committed as it was
+    dropped, in which case the remaining sites have published the statistic. The third is a request
+    that only some sites had committed when the coordinator was rolled back.
     """
     rolled_back_ids = set(_iterate_statistics_without_rows(history))
+    rolled_back_ids |= {
+        x
+        for post in history.list_rolled_back_posts()
+        for x in history.request_ids[post.request_number]
+    }
     published_ids = {x for release in history.releases.values() for x in release.statistic_ids}
     for site, samples in history.site_samples.items():
         dropped_ids = history.get_interrupted_statistics(history.actions["drop", site])
@@ -178,7 +184,7 @@ def check_nothing_is_overspent(history: History) -> Iterator[str]:
         for sample in samples:
             if _is_overspent(sample.budget):
                 yield f"{site} has {sample.budget} at {sample.end_s}"
-    for sample in history.coordinator_samples:
+    for sample in history.record.select_events(CoordinatorSample):
         for analyst, account in sample.quotas.items():
             if _is_overspent(account):
                 yield f"{analyst} has {account} at {sample.end_s}"
@@ -223,6 +229,11 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         is_bound = any(post.snapshot or post.idempotency_key for post in posts)
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
+    if code == "roster_changed":
+        return bool(sites) and all(
+            any(start_s < x.end_s and x.start_s < call.end_s for x in history.actions["drop", site])
+            for site in sites
+        )
     is_redacted = call.fields.get("detail") == PERSONAL_DETAIL
     if is_redacted:
         posts = list_redacted_posts(history, call, posts)
@@ -255,6 +266,9 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         statistics = [history.statistics[item] for item in statistic_ids]
         if any(is_forbidden(x, statistics, post.analyst) for x, post in product(policies, posts)):
             causes.add("site_policy")
+        is_unpinned = UNPINNED_ROSTER_REFUSAL.detail in call.fields.get("detail", "")
+        if is_unpinned and history.overlaps_action("repair", start_s, call.end_s):
+            causes.add("site_policy")  # The operator has yet to repeat a lost roster change.
         is_pooled = history.outputs[posts[0].request_number] == "pooled"
         if is_pooled and is_threshold_refusal(history, call, site, start_s):
             causes.add("site_policy")

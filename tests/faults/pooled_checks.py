@@ -36,7 +36,7 @@ def find_superseded_draws(history: History, site: str) -> dict[str, tuple]:
 def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tuple]:
     """Only the mechanism of the roster before a drop qualifies, and never a successor's.
 
-    The drop must also have lasted until its drain timed out, unless an earlier version made it.
+    Only versions up to 0.6.0 ended a committed pooled release, so the drop must precede an upgrade.
     """
     upgrade_s = max((x.end_s for x in history.faults if x.kind.startswith("upgrade")), default=0)
     sites_by_snapshot = {
@@ -47,8 +47,7 @@ def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tupl
         old_sites, new_sites = (frozenset(x.value.split(",")) for x in (previous, change))
         for key in history.get_interrupted_statistics([change]) & history.mechanisms.keys():
             site_sets[key] = {old_sites, *(sites & old_sites for sites in site_sets[key])}
-            is_drained = 1000 * (change.end_s - change.start_s) < 5000
-            if is_drained and change.start_s > upgrade_s:
+            if change.start_s > upgrade_s:
                 continue
             superseded = [x for x in site_sets[key] if site in x and not x <= new_sites]
             for statistic_id, mechanism in history.mechanisms[key].items():

@@ -39,8 +39,12 @@ def check_quota_charges(history: History) -> Iterator[str]:
                 for analyst in () if is_old else analysts - requesters[key]:
                     maximums[analyst][site] += history.get_cost([statistic_id])
                 requesters[key] |= analysts
+    lost_posts = history.list_rolled_back_posts()  # They can have paid without a release.
+    lost_ids = {x for post in lost_posts for x in history.request_ids[post.request_number]}
+    for post, site in product(lost_posts, history.site_samples):
+        maximums[post.analyst][site] += history.get_cost(history.request_ids[post.request_number])
     for (site, _, statistic_id), analysts in requesters.items():
-        for analyst in analysts if len(analysts) == 1 else ():
+        for analyst in analysts if len(analysts) == 1 and statistic_id not in lost_ids else ():
             minimums[analyst][site] += history.get_cost([statistic_id])
     for analyst, account in history.coordinator_samples[-1].quotas.items():
         minimum, maximum = (max(x[analyst].values(), default=0) for x in (minimums, maximums))

@@ -24,6 +24,7 @@ from tests.faults.record import (
     Failure,
     PooledDefinitions,
     RecordWriter,
+    is_rolled_back,
 )
 from tests.faults.rosters import Operator
 
@@ -234,7 +235,8 @@ class Recorder:
                     call = await self._analysts.get_release(
                         release_id, 0, ADMINISTRATOR, url=url, is_final=True
                     )
-                    if call.status not in (0, 503) or call.end_s > deadline_s:
+                    is_answered = call.status not in (0, 503) or is_rolled_back(call)
+                    if is_answered or call.end_s > deadline_s:
                         break
                     await asyncio.sleep(RETRY_DELAY_S)
 

@@ -37,6 +37,14 @@ class Operator:
     def is_member(self, site: str) -> bool:
         return site in self._members
 
+    def list_members(self) -> list[str]:
+        return sorted(self._members)
+
+    def repeat_lost_change(self, restored_members: list[str], rollback_s: float) -> None:
+        members, self._members = self._members, set(restored_members)
+        self._record_roster(rollback_s)
+        self._activate_roster(members)
+
     def change_roster(self) -> None:
         """Drop a site, return a dropped one, or do both in one change."""
         dropped_sites = sorted(self.stewards.keys() - self._members)

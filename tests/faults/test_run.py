@@ -60,7 +60,7 @@ def test_promises_hold_under_every_fault(record_directory, original_record):
     summary = summarize_record(original_record)
     assert {fault.kind for fault in original_record.select_events(Fault)} == FAULTS.keys()
     assert summary["actions"].keys() >= {"publish", "retire", "drift", "budget", "rollback"}
-    assert summary["actions"].keys() >= {"policy", "store_loss"}
+    assert summary["actions"].keys() >= {"policy", "store_loss", "lost_log", "repair"}
     assert summary["actions"]["roster"] > 1
     assert summary["calls"].keys() >= {"200", "202", "quota_exceeded"}
     assert summary["totals"]["disks"] == 15
@@ -442,7 +442,7 @@ def refuse_pooled_request_for_the_lowest_threshold(record):
     refuse_pooled_request(record, Action("pooled", SITE, "0", LATER_S - 1, LATER_S + 1))
 
 
-def charge_superseded_request(record, site_count, drop_duration_s=6):
+def charge_superseded_request(record, site_count, upgrade_s=LATER_S + 9):
     """Append a pooled request, the drop of one of its two sites, and a charge with no release."""
     request = Request(10**6, [{"kind": "count", "rho": "0.123"}], output="pooled")
     mechanism = PooledMechanism("ab" * 32, site_count, 0)
@@ -454,8 +454,9 @@ def charge_superseded_request(record, site_count, drop_duration_s=6):
         PooledDefinitions([definition]),
         Action("publish", SITE, "current", LATER_S - 1, LATER_S - 1),
         Action("roster", NETWORK, f"{SITE},{OTHER_SITE}", LATER_S - 1, LATER_S - 1),
-        Action("roster", NETWORK, SITE, LATER_S + 1, LATER_S + 1 + drop_duration_s),
-        Action("drop", OTHER_SITE, "", LATER_S + 1, LATER_S + 1 + drop_duration_s),
+        Action("roster", NETWORK, SITE, LATER_S + 1, LATER_S + 7),
+        Action("drop", OTHER_SITE, "", LATER_S + 1, LATER_S + 7),
+        Fault("upgrade from 0.6.0", [], upgrade_s, upgrade_s),
     ]
     draw = get_draw_id(History(record).lineage, "current", get_statistic_id(definition))
     sample = get_last_sample(record)
@@ -467,14 +468,24 @@ def charge_unpublished_successor(record):
     charge_superseded_request(record, site_count=1)
 
 
-def charge_request_that_a_drop_has_drained(record):
-    charge_superseded_request(record, site_count=2, drop_duration_s=1)
+def refuse_for_a_drop_that_never_happened(record):
+    add_later_refusal(record, "roster_changed")
+
+
+def lose_release_after_the_repair(record):
+    add_later_call(record, get_probe(record), method="GET", status=404, document_digest=None)
+
+
+def charge_pooled_request_at_a_drop(record):
+    charge_superseded_request(record, site_count=2, upgrade_s=0)
 
 
 EXPECTED_CHECKS = {
     refuse_pooled_request_for_a_roster_change: "P4 check_refusals_have_a_cause",
     refuse_pooled_request_for_the_lowest_threshold: "P4 check_refusals_have_a_cause",
-    charge_request_that_a_drop_has_drained: "P4 check_charges_match_documents",
+    refuse_for_a_drop_that_never_happened: "P4 check_refusals_have_a_cause",
+    lose_release_after_the_repair: "P2 check_saved_releases_stay_identical",
+    charge_pooled_request_at_a_drop: "P4 check_charges_match_documents",
     charge_unpublished_successor: "P4 check_charges_match_documents",
     redraw_pooled_noise: "P3 check_pooled_totals_are_sticky",
     ignore_max_colluding: "P8 check_pooled_thresholds",
