@@ -28,7 +28,6 @@ from tests.faults.record import (
     RecordWriter,
     Request,
     Token,
-    is_rolled_back,
 )
 
 RESPONSE_TIMEOUT_S = 12.0  # Beyond the `wait` of the call.
@@ -380,7 +379,7 @@ class Analysts:
                 call = await self.get_release(release_id, analyst=analyst)
             if call.status in (202, 308):
                 release_id = call.fields["id"]
-            elif is_rolled_back(call) or (call.status == 404 and call.method == "GET"):
+            elif call.fields.get("code") in ("rolled_back", "not_found"):
                 release_id = None
             elif call.status not in (0, 429, 503):
                 return

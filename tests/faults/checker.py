@@ -30,7 +30,7 @@ from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release, is_forbidden, is_rejected
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record, is_rolled_back
+from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
 from tests.support import oracle
 
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
@@ -89,14 +89,6 @@ def _may_be_lost(history: History, release_id: str | None) -> bool:
     first = next(calls, None)
     is_lost = first and history.overlaps_action("lost_log", first.start_s, first.end_s)
     return bool(is_lost) and release_id not in history.releases
-
-
-def _is_aborted_by_epoch(history: History, calls: list[Call]) -> bool:
-    accepted = [call for call in calls if call.status == 202]
-    return is_rolled_back(calls[-1]) and any(
-        not accepted or accepted[-1].start_s < repair.end_s
-        for repair in history.get_actions("repair")
-    )
 
 
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
@@ -274,7 +266,6 @@ def check_accepted_requests_finish(history: History) -> Iterator[str]:
         outcomes = set(statuses.values())
         is_finished = outcomes in ({200}, {308}, {409})
         is_finished |= outcomes == {404} and _may_be_lost(history, release_id)
-        is_finished |= outcomes == {503} and _is_aborted_by_epoch(history, calls)
         if statuses.keys() != urls or not is_finished:
             yield f"release {release_id} ends with statuses {statuses}"
     probes = [call for call in history.calls if call.is_final and call.method == "POST"]

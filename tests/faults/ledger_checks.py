@@ -229,6 +229,8 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         is_bound = any(post.snapshot or post.idempotency_key for post in posts)
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
+    if code == "rolled_back":
+        return history.overlaps_action("repair", start_s, call.end_s)
     if code == "roster_changed":
         return bool(sites) and all(
             any(start_s < x.end_s and x.start_s < call.end_s for x in history.actions["drop", site])

@@ -200,11 +200,6 @@ class Record:
         return [event for event in self.events if isinstance(event, event_type)]
 
 
-def is_rolled_back(call: Call) -> bool:
-    """Return whether the release was aborted, so that its id keeps answering 503."""
-    return call.status == 503 and "id" in call.fields
-
-
 def encode_events(events: Iterable[Event]) -> bytes:
     return msgspec.json.Encoder().encode_lines(events)
 

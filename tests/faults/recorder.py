@@ -24,7 +24,6 @@ from tests.faults.record import (
     Failure,
     PooledDefinitions,
     RecordWriter,
-    is_rolled_back,
 )
 from tests.faults.rosters import Operator
 
@@ -235,8 +234,7 @@ class Recorder:
                     call = await self._analysts.get_release(
                         release_id, 0, ADMINISTRATOR, url=url, is_final=True
                     )
-                    is_answered = call.status not in (0, 503) or is_rolled_back(call)
-                    if is_answered or call.end_s > deadline_s:
+                    if call.status not in (0, 503) or call.end_s > deadline_s:
                         break
                     await asyncio.sleep(RETRY_DELAY_S)
 

@@ -6,7 +6,7 @@ from decimal import Decimal
 from stickystats.coordinator.state.admission import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
-from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
+from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
     NEW_COLUMN_QUERIES,
@@ -337,6 +337,8 @@ class Analysts:
                     for site in sites
                     for name in self._list_usable_snapshots(site, equals)
                 )
+            case "site_policy" if self._uses_replaced_roster(refusal, command.definitions):
+                has_cause = True
             case "site_policy":
                 has_cause = (
                     (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
@@ -368,6 +370,14 @@ class Analysts:
             case _:
                 has_cause = False
         return has_cause
+
+    def _uses_replaced_roster(self, refusal, definitions):
+        """Sites refuse a roster whose replacement the coordinator has lost."""
+        return UNPINNED_ROSTER_REFUSAL.detail in refusal.detail and any(
+            attempt.roster.version < self._model.lost_roster_version
+            for attempt in self._model.attempts.values()
+            if get_requested_definitions(attempt) == definitions
+        )
 
     def _may_restore_refuse(self, site_name, refusal, submission):
         """Return whether a value that a rollback or its restore reinstated causes `refusal`."""

@@ -152,9 +152,15 @@ class DatasetRun:
         for release_id, (attempt, document, _) in self.model.lost_releases.items():
             release = machine.get_release(release_id)
             self._check_lost_charges(attempt)
-            has_lost_draws = any(self.model.may_have_lost(x, attempt) for x in attempt.snapshots)
+            has_lost_draws = any(
+                self.model.may_have_lost_commit(x, attempt) for x in attempt.snapshots
+            )
             if has_lost_draws and not isinstance(release, Saved):
                 self._world.counters["release lost by both sides"] += 1
+                continue
+            # A cheating coordinator's commit has no signature, and its abort denies the release.
+            is_withheld = attempt.call.attempt in self.model.conflicted_numbers
+            if is_withheld and not isinstance(release, Saved):
                 continue
             require(
                 isinstance(release, Saved),
@@ -167,11 +173,11 @@ class DatasetRun:
 
     def _check_lost_charges(self, attempt):
         """If any site kept a lost release, each other one has its charge or asks its steward."""
-        if all(self.model.may_have_lost(name, attempt) for name in attempt.snapshots):
+        if all(self.model.may_have_lost_commit(name, attempt) for name in attempt.snapshots):
             return
         for name in attempt.snapshots:
             site = self.model.sites[name]
-            excused_draws = site.unrecoverable_draws if site.account_count else set()
+            excused_draws = site.unrecoverable_draws if site.accounted_ms > 0 else set()
             is_charged = attempt.get_draws(name) <= site.recorded_draws | excused_draws
             require(is_charged, f"P4: {name} can spend the charge of a lost release again")
 

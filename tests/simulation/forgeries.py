@@ -52,5 +52,5 @@ def forge_payers(world, answer):
             world.counters["payer forged"] += 1
             decision = replace(record.decision, payer=ADMINISTRATOR)
             records[index] = replace(record, analyst=ADMINISTRATOR, decision=decision)
-            attempt.may_cost_no_quota |= not attempt.is_published
+            attempt.may_cost_no_quota = True  # If no other site reports it at the same time.
     return replace(answer, body=messages.encode(records))

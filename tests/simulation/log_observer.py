@@ -1,5 +1,6 @@
 """Reports what each entry of the coordinator's log changes to the models, and checks its epochs."""
 
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive, RefusedRelease
 from stickystats.coordinator.state.model import CoordinatorState
@@ -22,14 +23,15 @@ class LogObserver:
         entries = self._history.entries
         self._records = MemoryRecords(self._history.get_records(len(entries)))
         self._archive = Archive(self._records)
-        self._epoch_count = 0  # Since the latest rollback.
+        self._unreported_sites = set()  # Since the latest cold start.
+        self._epoch_count, self._has_epoch = 0, False  # Since the latest rollback.
         self._save_state(
             decode_state(entries[-1].state, CoordinatorState) if entries else CoordinatorState()
         )
 
     def _save_state(self, state):
         self._epoch, self._catalogue_size = state.epoch, state.catalogue_size
-        self._last_attempt = state.last_attempt
+        self._last_attempt, self._term = state.last_attempt, state.incarnation_term
         self._active_requests = {
             key: (request.attempt, request.network_snapshot_id)
             for key, request in state.requests.items()
@@ -79,6 +81,12 @@ class LogObserver:
                     self._inspect_settlement(command.site, number, is_charged)
             case commands.AbandonReleases():
                 self._world.models[command.dataset].abandoned_ids.update(command.release_ids)
+            case commands.RecordColdStart():
+                self._unreported_sites = set(state.sites)
+            case commands.ConfirmSite() if command.fence_id == state.fence_id:
+                self._unreported_sites.discard(command.site)
+            case commands.ConfirmSites():
+                self._unreported_sites.clear()
             case commands.StartIncarnation():
                 self._counters["attempt numbers skipped"] += bool(command.highest_attempt)
 
@@ -99,11 +107,15 @@ class LogObserver:
             model.record_active_roster(self._archive.get_roster(dataset.roster_id))
 
     def _inspect_epoch(self, state):
-        if state.epoch == self._epoch:
-            return
         world = self._world
+        if state.epoch == self._epoch:
+            for model in world.models.values() if self._has_epoch else ():
+                model.record_current_views(state.sites.keys() - state.outdated_sites)
+            return
         self._counters["epoch started"] += 1
-        self._epoch_count += 1
+        is_override = state.incarnation_term - self._term > OVERRIDE_TERM_INCREMENT // 2
+        self._epoch_count += not (is_override and self._has_epoch)
+        self._has_epoch = True
         # A site can later reveal that an earlier rollback had taken the same epoch number.
         has_cause = self._epoch_count <= world.coordinator.rollback_count
         require(has_cause, f"P7: epoch {state.epoch} started without a rollback")
@@ -140,6 +152,8 @@ class LogObserver:
                         self._world.sites[site].highest_epoch >= state.epoch,
                         f"P8: an attempt started before {site} had logged epoch {state.epoch}",
                     )
+                    has_reported = site not in self._unreported_sites
+                    require(has_reported, f"P4: an attempt started before {site} had reported")
 
     def _inspect_withdrawals(self, state):
         for release_id, (number, network_snapshot_id) in self._active_requests.items():

@@ -44,10 +44,12 @@ class AttemptModel:
     roster: Roster
     votes: dict = field(default_factory=lambda: defaultdict(set))  # Vote -> sites.
     outcomes: dict = field(default_factory=dict)  # Site -> whether it committed.
+    commit_times_ms: dict = field(default_factory=dict)  # By site: of its first reply.
     in_doubt_sites: set = field(default_factory=set)
     is_decided: bool = False  # Its votes were logged, even if a rollback has lost that entry.
     is_published: bool = False  # Likewise, itself or through a successor.
     may_cost_no_quota: bool = False
+    is_quota_exempt: bool = False  # It is pooled, and the operator abandoned it.
     is_commit_sent: bool = False
     commit_sites: set = field(default_factory=set)  # They were sent a commit, conflicting or not.
     retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
@@ -93,7 +95,7 @@ class Model:
         self.schema_version = self.restored_schema_version = 1  # In that log, and in its backup.
         self.rollback_count = 0  # Of the coordinator.
         self.backup_ms = self.rollback_ms = inf  # Of the coordinator.
-        self.epoch_ms = inf  # When its latest rollback started an epoch.
+        self.lost_roster_version = 0  # Of the roster that was active at its rollback.
         self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
         self.unit = unit
         self.quotas = quotas
@@ -137,13 +139,15 @@ class Model:
         }
         ended_numbers = self.closed_numbers | self.superseded_numbers | self.withdrawn_numbers
         self.lost_closed_numbers |= ended_numbers - attributes["closed_numbers"]
+        self.lost_roster_version = max(self.lost_roster_version, self.active_rosters[-1].version)
         vars(self).update({name: copy.copy(value) for name, value in attributes.items()})
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         self.rollback_count += 1
         self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
-        self.epoch_ms = inf
+        for attempt in self.attempts.values():
+            attempt.is_quota_exempt = False
         for name, site in self.sites.items():
-            site.recorded_draws = draws[name].copy()
+            site.recorded_draws, site.reported_ms = draws[name].copy(), inf
             if site.is_rolled_back:
                 site.record_double_rollback(self.backup_ms, self.rollback_ms)
 
@@ -152,17 +156,20 @@ class Model:
         if self.rollback_count:
             self.sites[name].record_double_rollback(self.backup_ms, self.rollback_ms)
 
+    def record_current_views(self, site_names):
+        for site in map(self.sites.get, site_names):
+            site.reported_ms = min(site.reported_ms, self._scheduler.now_ms)
+
     def record_epoch(self, open_release_ids):
-        self.epoch_ms = min(self.epoch_ms, self._scheduler.now_ms)
         self.interrupted_ids.update(open_release_ids)
 
     def list_reported_values(self, site, setting, start_ms):
         """Return the values of `setting` that `site` or the coordinator has had since `start_ms`.
 
-        A rolled-back coordinator has its backup's, until it starts an epoch.
+        A rolled-back coordinator has its backup's, until the site has reported to the new epoch.
         """
         values = setting.get_possible_values(start_ms, "acknowledged_ms")
-        if self.rollback_count and start_ms < self.epoch_ms:
+        if start_ms < site.reported_ms:
             values += setting.list_values_at(self.backup_ms)
         return values
 
@@ -216,6 +223,8 @@ class Model:
                 has_successor = not attempt.mechanism and has_drop != set(roster.site_names)
                 require(not has_successor, f"P2: the per-site attempt {number} was abandoned")
                 attempt.may_cost_no_quota |= bool(attempt.mechanism)
+                # A repair can have charged its commits before.
+                attempt.is_quota_exempt = bool(attempt.mechanism) and not self.rollback_count
         self.withdrawn_numbers.add(number)
 
     def check_retryable_refusal(self, release_id, number):
@@ -287,6 +296,7 @@ class Model:
             if not is_yes and reply.refusal.code == "snapshot_retired":
                 attempt.retired_sites.add(site)
         elif isinstance(reply, Committed):
+            attempt.commit_times_ms.setdefault(site, self._scheduler.now_ms)
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
         elif isinstance(reply, Aborted) and reply.is_in_doubt:
@@ -346,6 +356,7 @@ class Model:
         if (sent_release := (name, attempt.call.release_id)) not in self._sent_releases:
             self._sent_releases.add(sent_release)
             self._counters["draw shared"] += not draws.isdisjoint(site.sent_draws)
+        site.first_sent_ms |= dict.fromkeys(draws - site.sent_draws, self._scheduler.now_ms)
         site.sent_draws |= draws
         totals = site.total.get_possible_values(self._scheduler.now_ms)
         if site.is_rolled_back:
@@ -548,6 +559,11 @@ class Model:
     def may_have_lost(self, name, attempt):
         """A rollback loses nothing of an attempt that started after the site's restore."""
         return not self.sites[name].is_complete(attempt.started_ms)
+
+    def may_have_lost_commit(self, name, attempt):
+        site = self.sites[name]
+        is_in_backup = attempt.commit_times_ms.get(name, inf) < site.backup_ms
+        return self.may_have_lost(name, attempt) and not is_in_backup
 
     def check_settlement(self, site, number, roster, draws, is_charged):
         """A dropped site pays if its values could be opened, and is refunded if another site of

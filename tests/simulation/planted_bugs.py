@@ -16,13 +16,17 @@ from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
+from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.recovery import epoch
+from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import releases
 from stickystats.coordinator.state import admission, numbering
 from stickystats.coordinator.state import ledger as coordinator_ledger
 from stickystats.coordinator.state.admission import Admission
 from stickystats.coordinator.state.drops import supersession
 from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.model import CoordinatorState, Refused
+from stickystats.coordinator.state.payers import Payers
 from stickystats.coordinator.state.registry import Registry
 from stickystats.protocol import seal
 from stickystats.protocol.messages import Decision
@@ -36,6 +40,7 @@ from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset as SiteDataset
+from stickystats.site.state.model import SiteState
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
 from tests.simulation.fixtures import WARD_SCHEMAS
@@ -120,6 +125,14 @@ def copy_charges_of(analyst, create_copies=releases.create_copies):
         return (replace(item, decision=Decision(analyst)) for item in create_copies(*arguments))
 
     return create_wrong_copies
+
+
+def withdraw_decided_requests(machine, only_new, continue_sweeps=epoch.continue_epoch_sweeps):
+    names = epoch.list_opening_datasets(machine)
+    for request in list(machine.state.requests.values()):
+        if request.dataset in names and request.is_decided:
+            machine.admission.withdraw_request(request, epoch.EPOCH_REFUSAL)
+    continue_sweeps(machine, only_new=only_new)
 
 
 def refuse_after_rollback(self, command, admit=Admission.admit):
@@ -209,10 +222,64 @@ PLANTED_BUGS = {
     ),
     "incarnation_reused": PlantedBug("incarnations", "P3", numbering, "MAX_INCARNATION_STEP", 1),
     "repair_charges_no_quota": PlantedBug(
-        "lost_charges", "P4: .* charges ''", releases, "create_copies", copy_charges_of("")
+        "coordinator_rollback", "P4: .* was charged", releases, "create_copies", copy_charges_of("")
     ),
     "repair_charges_another_analyst": PlantedBug(
-        "lost_charges", "P4: .* charges 'ana'", releases, "create_copies", copy_charges_of("ana")
+        "coordinator_rollback",
+        "P4: .* was charged",
+        releases,
+        "create_copies",
+        copy_charges_of("ana"),
+    ),
+    "documents_not_recovered": PlantedBug(
+        "coordinator_rollback",
+        "P2: the lost",
+        releases.ReleaseCopier,
+        "_check_document",
+        lambda *arguments: b"",
+    ),
+    "later_decision_pays": PlantedBug(
+        "protocol", "P4: .* was charged", Payers, "list_earlier_payers", lambda self, request: ()
+    ),
+    "attempt_started_in_cold_start": PlantedBug(
+        "reboots", "P4: an attempt started", Admission, "_confirm_request", lambda *arguments: True
+    ),
+    "dataset_opened_before_epoch": PlantedBug(
+        "coordinator_overrides",
+        "P8: an attempt started",
+        CoordinatorState,
+        "is_site_recovered",
+        lambda *arguments: True,
+    ),
+    "lost_position_ignored": PlantedBug(
+        "coordinator_rollback", "P[248]", LogPositions, "reveals_rollback", lambda *arguments: False
+    ),
+    "fence_ignored": PlantedBug(
+        "coordinator_overrides", "P8: .* obeyed", SiteState, "is_fenced", lambda *arguments: False
+    ),
+    "forged_position_accepted": PlantedBug(
+        "forgeries", "P7: epoch", Signer, "is_position_authentic", lambda *arguments: True
+    ),
+    "forged_decision_accepted": PlantedBug(
+        "forgeries",
+        "P6: .* counts as decided",
+        Signer,
+        "is_decision_authentic",
+        lambda *arguments: True,
+    ),
+    "epoch_aborts_decided_attempt": PlantedBug(
+        "coordinator_rollback",
+        "P2: an epoch aborted",
+        epoch,
+        "continue_epoch_sweeps",
+        withdraw_decided_requests,
+    ),
+    "drop_not_held": PlantedBug(
+        "pooled_drops",
+        "P2: a drop refused",
+        supersession.Supersession,
+        "list_holding_requests",
+        lambda *arguments: [],
     ),
     "request_refused_after_rollback": PlantedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback

@@ -278,6 +278,13 @@ PRESETS = {
         "fault_interval_ms": 30,
         "query_count": 36,
     },
+    "coordinator_overrides": _PROTOCOL
+    | {
+        "rollback_targets": ("coordinator",),
+        "overrides_quorum": True,
+        "query_count": 36,
+        "fault_interval_ms": 80,
+    },
     "forgeries": _PROTOCOL
     | {"rollback_targets": ("coordinator",), "query_count": 36, "forgery_rate": 1, "scan_ms": 250},
     "lost_quotas": _PROTOCOL

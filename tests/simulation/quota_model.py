@@ -9,7 +9,8 @@ def list_possible_payers(site, draw):
     """An attempt that ended unpublished may have paid, or left the draw to the next decided one."""
     payers = set()
     for attempt in site.decided_attempts[draw]:
-        payers.add(attempt.call.analyst)
+        if not attempt.is_quota_exempt:
+            payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:
             payers.add(NO_PAYER)
         elif attempt.is_published and draw not in site.unrecoverable_draws:

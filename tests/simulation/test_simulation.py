@@ -20,7 +20,7 @@ from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
 from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.profile import DOUBLE_ROLLBACK_PRESETS, FAULT_NAMES, PRESETS
+from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
 from tests.simulation.scheduler import wait_until
 from tests.simulation.simulation import Simulation
@@ -142,7 +142,7 @@ def test_swarm_keeps_every_promise_with_packed_values(monkeypatch, expected):
     assert all(counters[name] for name in (expected, "reply packed", "follower assembled"))
 
 
-@pytest.mark.parametrize("preset", sorted(PRESETS.keys() - {"swarm", *DOUBLE_ROLLBACK_PRESETS}))
+@pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])
 def test_preset_passes_without_a_planted_bug(preset):
     assert run_passing_seeds(range(6), preset)["release published"]
 
