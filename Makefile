@@ -12,7 +12,7 @@ demo: $(VENV)/.installed
 	@exec $(BIN)/stickystats demo $(ARGS)
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile $(ARGS)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist loadfile $(ARGS)
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

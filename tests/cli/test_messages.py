@@ -71,7 +71,8 @@ def test_progress_line_is_escaped(capsys):
 
 
 def test_dataset_list_is_escaped(monkeypatch, capsys):
-    dataset = SimpleNamespace(name=TEXT, snapshot=TEXT, schema={"columns": [TEXT]}, sites=[])
+    schema = {"columns": {TEXT: {"type": "codes", "system": TEXT}}}
+    dataset = SimpleNamespace(name=TEXT, snapshot=TEXT, schema=schema, sites=[])
     client = SimpleNamespace(list_datasets=lambda: [dataset])
     monkeypatch.setattr(requests, "open_client", lambda config: nullcontext(client))
     requests.list_datasets()
