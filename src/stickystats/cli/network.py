@@ -84,7 +84,7 @@ def extend_schema(
     schema_file: SchemaFile,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Offer a schema version that adds columns or category values. Budgets stay as they are."""
+    """Offer a schema version that adds columns, category values or code declarations."""
     schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
     client.extend_schema(schema)
     _print_dataset(client.get_dataset(schema.dataset))
