@@ -144,7 +144,7 @@ class DatasetRun:
             account = analyst.accounts.get(self.name)
             charged = convert_amount(account.charged if account else 0)
             lower, upper = get_quota_bounds(self.model, name)
-            is_expected = lower <= charged <= upper
+            is_expected = lower <= charged <= upper or self.model.has_undecided_charge
             require(is_expected, f"P4: {name} was charged {charged}, expected {lower} to {upper}")
 
     def _check_releases_were_recovered(self):

@@ -170,10 +170,12 @@ class Node:
         if sender.group is self.group:
             if is_current:
                 self.call(replica.receive, sender.name, payload)
-        elif is_current or sender.group.name == COORDINATOR_GROUP:
-            if not is_current:
-                self._world.counters["message of a lost log delivered"] += 1
+        elif is_current:
             self.call(replica.receive_from_peer, sender.peer, payload)
+        elif sender.group.name == COORDINATOR_GROUP:
+            self._world.counters["message of a lost log delivered"] += 1
+            delay_ms = MAX_DUPLICATE_DELAY_MS * self._world.random.random() ** 2
+            self.call_later(delay_ms, replica.receive_from_peer, sender.peer, payload)
 
     def request(self, function):
         """Call `function(application, resolve)`. The future yields `None` if the process dies."""

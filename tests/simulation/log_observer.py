@@ -7,6 +7,7 @@ from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.state_format import decode_state
 from tests.simulation.direct import MemoryRecords
 from tests.simulation.fixtures import convert_amount, get_draw
+from tests.simulation.model import Model
 from tests.simulation.scheduler import require
 
 
@@ -73,7 +74,8 @@ class LogObserver:
                 parts = [*map(self._document_parts.get, command.part_keys), command.document]
                 self._get_model(number).check_publish(number, b"".join(parts))
             case commands.Refuse(attempt=number) if number not in self._world.attempt_datasets:
-                require(not command.charged_sites, f"P4: the unsent attempt {number} has a cost")
+                is_free = not command.charged_sites or not Model.are_commits_recorded
+                require(is_free, f"P4: the unsent attempt {number} has a cost")
             case commands.Refuse(attempt=number):
                 self._get_model(number).check_refuse(number, command.charged_sites)
             case commands.SettleAttempts():

@@ -23,7 +23,7 @@ def _convert_type(info, values_by_field):
         return _convert_type(item_info, values_by_field)
 
     match info:
-        case inspect.StructType():
+        case inspect.StructType() | inspect.NamedTupleType():
             return st.builds(info.cls, *(_convert_field(f, values_by_field) for f in info.fields))
         case inspect.UnionType():
             return st.one_of([convert(member) for member in info.types])

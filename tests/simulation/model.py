@@ -107,6 +107,7 @@ class Model:
         self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
         self.restored_ids = set()  # Of the releases that it kept.
         self.refused_ids = set()
+        self.has_undecided_charge = False  # Its payer is unknown. See `are_commits_recorded`.
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
         self._replies = defaultdict(dict)  # Release ids of a batch -> site -> sealed reply.
@@ -275,6 +276,10 @@ class Model:
             min((other.started_ms for other in predecessors), default=self._scheduler.now_ms),
             roster,
         )
+        for other in predecessors:
+            is_subset = self.attempts[call.attempt].snapshots.items() <= other.snapshots.items()
+            has_same_draws = is_subset and call.definitions == other.call.definitions
+            require(has_same_draws, f"P4: a drop gave attempt {call.attempt} a new draw")
         self.superseded_numbers.update(call.supersedes)
         self._counters["attempt superseded"] += bool(predecessors)
         self._counters["transitional roster used"] += roster not in self.active_rosters
@@ -457,8 +462,10 @@ class Model:
     def check_charges(self, name, draws):
         site = self.sites[name]
         for draw in draws - site.recorded_draws:
-            is_decided = site.decided_attempts[draw] or not self.are_commits_recorded
-            require(is_decided, f"P4: the log charges {name} for a draw of no decided attempt")
+            if not site.decided_attempts[draw]:
+                message = f"P4: the log charges {name} for a draw of no decided attempt"
+                require(not self.are_commits_recorded, message)
+                self.has_undecided_charge = True
         site.recorded_draws |= draws
 
     def _check_document(self, attempt, document):

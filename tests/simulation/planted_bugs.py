@@ -39,7 +39,6 @@ from stickystats.site.state import ledger as site_ledger
 from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
-from stickystats.site.state.model import Dataset as SiteDataset
 from stickystats.site.state.model import SiteState
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
@@ -197,15 +196,8 @@ PLANTED_BUGS = {
     "dropped_site_not_settled": PlantedBug(
         "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments: None
     ),
-    "dropped_site_in_doubt_charged": PlantedBug(
-        "unrecorded_dropped_doubts",
-        "P4",
-        admission,
-        "record_void_attempts",
-        lambda *arguments: None,
-    ),
-    "dropped_site_in_doubt_refunded": PlantedBug(
-        "unrecorded_dropped_doubts", "P4", SiteDataset, "are_attempts_void", lambda *arguments: True
+    "undecided_attempt_charged": PlantedBug(
+        "dropped_doubts", "P4", CoordinatorState, "may_have_sent_commit", lambda *arguments: True
     ),
     "attempt_in_doubt_charged": PlantedBug(
         "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.commit import coordinator as coordinator_module
-from stickystats.coordinator.commit import driver, links
+from stickystats.coordinator.commit import links
 from stickystats.coordinator.state.archive import RefusedRelease, Saved
 from stickystats.coordinator.state.commands import SetQuota
 from stickystats.coordinator.state.model import Request
@@ -85,8 +85,6 @@ def test_log_entries_of_one_site_are_rate_limited(coordinator):
     padding = (bytes(32),) * 30_000
     for number in range(100, 150):
         coordinator.receive(CHEATER, create_event_status(coordinator, number, roster_ids=padding))
-        missing = messages.ChargedStatistics(DATASET, f"s{number}", (PROBE_QUERIES[0].definition,))
-        coordinator.receive(CHEATER, messages.HistoryQuery(number, "open", 0, missing))
         coordinator.flush()
     size_bytes = sum(map(len, coordinator.log[log_length:]))
     assert abs(size_bytes - links.MAX_LOG_CREDIT_BYTES) < 2**20
@@ -108,31 +106,11 @@ def test_long_refusal_detail_keeps_the_checkpoint_decodable(coordinator):
     coordinator.restart()
 
 
-def test_claims_that_attempts_are_closed_cause_a_bounded_number_of_readmissions(coordinator):
+def test_claim_that_an_attempt_is_closed_ends_the_request_at_no_cost(coordinator):
     request = start_attempt(coordinator)
-    numbers = set()
-    while isinstance(request := get_outcome(coordinator, request), Request):
-        numbers.add(request.attempt)
-        assert len(numbers) <= 1 + driver.MAX_READMISSIONS
-        coordinator.exchange_messages(500, CHEATER)
-        send_answer(
-            coordinator, request, Votes({request.attempt: Refusal(messages.ABORTED, "closed")})
-        )
-        send_answer(coordinator, request, Aborted((request.attempt,)))
-    assert len(numbers) == 1 + driver.MAX_READMISSIONS
-    assert (request.refusal.code, request.refusal.sites) == ("site_policy", (CHEATER,))
+    send_answer(coordinator, request, Votes({request.attempt: Refusal(messages.ABORTED, "closed")}))
+    send_answer(coordinator, request, Aborted((request.attempt,)))
+    refusal = get_outcome(coordinator, request).refusal
+    assert (refusal.code, refusal.sites) == ("unavailable", (CHEATER,))
+    assert coordinator.application.machine.state.last_attempt == request.attempt
     assert coordinator.sites["site-a"].get_account() == ("0", "0")
-
-
-def test_repeat_of_a_refused_request_does_not_inherit_its_readmission_count(coordinator):
-    closed, drifted = Refusal(messages.ABORTED, "closed"), Refusal("data_drift", "drifted")
-    for _ in range(2):
-        request = start_attempt(coordinator)
-        for refusal in [closed] * driver.MAX_READMISSIONS + [drifted]:
-            assert isinstance(request, Request), request
-            coordinator.exchange_messages(500, CHEATER)
-            send_answer(coordinator, request, Votes({request.attempt: refusal}))
-            send_answer(coordinator, request, Aborted((request.attempt,)))
-            coordinator.receive(CHEATER, Status(1, True, 0, None))
-            request = get_outcome(coordinator, request)
-        assert request.refusal.code == drifted.code

@@ -190,8 +190,8 @@ def test_restore_takes_no_opt_in_from_the_coordinator():
         assert restore_policy(local, remote) == Policy()
 
 
-def test_simulation_supersedes_pooled_attempts_that_sites_have_committed():
+def test_simulation_abandons_pooled_attempts_that_sites_have_committed():
     counters, failures = run_seeds(range(30), "pooled_rosters")
     assert not failures, failures
     assert counters["pooled release published"] > 100
-    assert counters["pooled attempt superseded after a commit"]
+    assert counters["release abandoned"] and counters["charge without a release"]

@@ -30,8 +30,3 @@ def test_dropped_site_can_still_open_the_first_draw(dropped_release):
     totals = [np.frombuffer(b"".join(values), "<i8").sum() for values in (opened, noisy)]
     assert totals[0] == totals[1]
     assert sites[0].get_account() == ("0.01", "0")
-
-
-@pytest.mark.xfail(strict=True, reason="no proof shows that the first draw can never be opened")
-def test_pooled_release_is_charged_once(dropped_release):
-    assert dropped_release[0][0].get_account() == ("0.005", "0")

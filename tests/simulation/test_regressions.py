@@ -76,6 +76,15 @@ def test_charge_of_a_site_that_committed_just_before_its_drop_is_recorded():
     assert not machine.state.sites["site-c"].unsettled_attempts
 
 
+def check_retry_is_published(coordinator, release_id):
+    machine = coordinator.application.machine
+    coordinator.exchange_messages(1000)
+    assert machine.get_release(release_id).refusal.code == "unavailable"
+    coordinator.admit_request(FIRST)
+    coordinator.exchange_messages(1000)
+    assert isinstance(machine.get_release(release_id), Saved)
+
+
 def test_charge_of_another_release_under_the_same_number_is_not_recorded():
     coordinator = HonestCoordinator()
     release_id = coordinator.admit_request(FIRST).release_id
@@ -83,8 +92,7 @@ def test_charge_of_another_release_under_the_same_number_is_not_recorded():
     number = machine.get_release(release_id).attempt
     site.send_calls(create_prepare(number, [SECOND]))  # From a history that a rollback lost.
     site.send_calls(Commit(DATASET, number))
-    coordinator.exchange_messages(1000)
-    assert isinstance(machine.get_release(release_id), Saved)
+    check_retry_is_published(coordinator, release_id)
     assert machine.state.catalogue_size == 1  # A charge without a release would add an entry.
     accounts = machine.state.datasets[DATASET].accounts
     assert accounts["site-c"] == accounts["site-a"]
@@ -97,8 +105,7 @@ def test_refusal_of_another_release_under_the_same_number_is_not_returned():
     number = machine.get_release(release_id).attempt
     [vote] = site.send_calls(create_prepare(number, [b"{}"]))  # From a lost history.
     assert vote.refusal.code == "site_policy"
-    coordinator.exchange_messages(1000)
-    assert isinstance(machine.get_release(release_id), Saved)
+    check_retry_is_published(coordinator, release_id)
 
 
 def test_repeated_resume_does_not_reopen_a_refunded_attempt():
@@ -130,14 +137,13 @@ def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     assert driver.may_be_committed(request, "site-c")
 
 
-def test_request_whose_attempt_number_a_site_has_closed_is_published_under_a_new_one():
+def test_request_whose_attempt_number_a_site_has_closed_is_published_by_a_retry():
     coordinator = HonestCoordinator()
     release_id = coordinator.admit_request(FIRST).release_id
     machine = coordinator.application.machine
     number = machine.get_release(release_id).attempt
     coordinator.sites["site-b"].send_calls(Abort(DATASET, number))
-    coordinator.exchange_messages(1000)
-    assert isinstance(machine.get_release(release_id), Saved)
+    check_retry_is_published(coordinator, release_id)
     assert {site.get_account() for site in coordinator.sites.values()} == {("0.1", "0")}
     assert all(
         not account.reserved for account in machine.state.datasets[DATASET].accounts.values()

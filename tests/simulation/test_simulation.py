@@ -17,8 +17,9 @@ from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands
 from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
+from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
-from tests.simulation.model import Model
+from tests.simulation.model import AttemptModel, Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
@@ -56,11 +57,13 @@ EXPECTED_COVERAGE = {
     "document part",
     "draw shared",
     "elected leader rolled back",
+    "epoch started",
     "files set aside",
     "follower scanned",
     "message duplicated",
     "partial opening tried",
     "pooled release published",
+    "position forged",
     "process failure: OSError",
     "process failure: SimulatedCrash",
     "quorum overridden",
@@ -70,7 +73,9 @@ EXPECTED_COVERAGE = {
     "release read again",
     "release redirected",
     "request abandoned",
-    "request provisional",
+    "request sent again",
+    "request withdrawn by a drop",
+    "request withdrawn by an epoch",
     "request shared an attempt",
     "request waiting",
     "settlement requested",
@@ -108,11 +113,32 @@ def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
     """A lost release is recovered with its charges. Only a refused one leaves charges alone."""
     assert run_passing_seeds(range(60), "coordinator_restores")["release recovered"]
     monkeypatch.setitem(PRESETS["coordinator_restores"], "conflict_rate", 0.5)
-    assert run_passing_seeds(range(60), "coordinator_restores")["charge repaired"]
+    assert run_passing_seeds(range(60), "coordinator_restores")["charge without a release"]
 
 
 def test_no_quota_is_overspent_between_a_rollback_and_its_repair():
-    assert run_passing_seeds(range(40), "lost_quotas")["quota withheld for lost charges"]
+    counters = run_passing_seeds(range(40), "lost_quotas")
+    assert counters["release recovered"] and counters["refusal: quota_exceeded"]
+
+
+def test_forged_reports_change_nothing():
+    counters = run_passing_seeds(range(100, 150), "forgeries")
+    assert {"position forged", "commit proof forged", "payer forged"} <= counters.keys()
+
+
+@pytest.mark.parametrize(
+    ("preset", "groups"),
+    [
+        ("coordinator_and_site_pooled_drops", "coordinator and site"),
+        ("coordinator_twice_pooled_drops", "coordinator twice"),
+        ("two_sites_pooled_drops", "site and site"),
+    ],
+)
+def test_two_rollbacks_and_a_drop_keep_every_promise(preset, groups):
+    counters = run_passing_seeds(range(60), preset)
+    assert {f"rolled back: {groups}", "drop held", "release abandoned"} <= counters.keys()
+    if "coordinator" in groups:
+        assert {"commit proved", "message of a lost log delivered"} <= counters.keys()
 
 
 @pytest.mark.parametrize("sites_per_slice", [1, followers.SITES_PER_SLICE])
@@ -213,11 +239,12 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
     """The site logs that leader's prepare and commit just before it notices its rollback."""
     query, propose, charged_sites = SCALED_QUERIES[0], Participant._propose, set()
     close_attempt, closed_numbers = Model._close_attempt, set()
+    stale_attempt = AttemptModel(create_prepare(0, [query]), {}, 0, None, may_cost_no_quota=True)
 
     def record_closed_attempt(self, number):
         closed_numbers.add(number)
         for site in self.sites.values():  # The injected commit is in no message.
-            site.possible_payers["s0", query.definition].add("ana")
+            site.decided_attempts["s0", query.definition] = [stale_attempt]
         return close_attempt(self, number)
 
     def propose_after_stale_commit(self, entry):
@@ -241,7 +268,9 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
     for seed in range(MAX_SEARCHED_SEEDS):
         charged_sites.clear()
         closed_numbers.clear()
-        assert run_passing_seeds([seed], "rollback")["charge repaired"] == len(charged_sites)
+        assert run_passing_seeds([seed], "rollback")["charge without a release"] == len(
+            charged_sites
+        )
         if (injection_count := injection_count + len(charged_sites)) == 6:
             break
     assert injection_count == 6
