@@ -17,7 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -63,7 +63,7 @@ class Injector:
         self._free_groups = list(groups)
         self._nodes = [node for group in groups for node in network.get_names(group)]
         self._lock = threading.Lock()
-        self._rollback_lock = threading.Lock()
+        self._rollback_permits = threading.Semaphore(CONCURRENT_FAULT_COUNT)
 
     def inject_faults(self, names: Sequence[str], duration_s: float, interval_s: float) -> None:
         """Inject every fault of `names` at least once, and continue for `duration_s`."""
@@ -80,7 +80,7 @@ class Injector:
                         return
                     group = self._take_group(name)
                 try:
-                    with self._rollback_lock if name in EXCLUSIVE_FAULTS else nullcontext():
+                    with self._acquire_permits(ROLLBACK_PERMIT_COUNTS.get(name, 0)):
                         self.inject_fault(name, group)
                 except (TimeoutError, RuntimeError) as error:
                     return self.writer.write_event(Failure(f"fault {name} on {group}: {error}"))
@@ -131,6 +131,13 @@ class Injector:
 
     def wait_randomly(self) -> None:
         time.sleep(self.random.uniform(*FAULT_DURATION_RANGE_S))
+
+    @contextmanager
+    def _acquire_permits(self, count: int) -> Iterator[None]:
+        with ExitStack() as permits:
+            for _ in range(count):
+                permits.enter_context(self._rollback_permits)
+            yield
 
     def _take_group(self, fault_name: str) -> str:
         if fault_name == "roll_back_coordinator":
@@ -363,11 +370,15 @@ def roll_back_site(injector: Injector, group: str) -> Iterator[list[str]]:
 def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]:
     """Lose some seconds of releases and a roster change, which the operator then repeats."""
     network, writer, operator = injector.network, injector.writer, injector.operator
+    directory = network.directory / group
+    injector.coordinator_rollback_count += 1
 
     def is_repaired() -> bool:
-        return not run_command(
-            "network", "repair", network.directory / group, check=False
-        ).returncode
+        """The command reads all history, so only every other rollback depends on it."""
+        if injector.coordinator_rollback_count % 2 == 0:
+            return not run_command("network", "repair", directory, check=False).returncode
+        leaders = [status for status in get_cluster_status(directory) if status.state == "leader"]
+        return any(not status.details.get("problems") for status in leaders)
 
     with operator.action_lock:
         backup_s, disks = writer.get_time_s(), save_group(network, group)
@@ -547,10 +558,6 @@ SITE_FAULTS = {
 COORDINATOR_FAULTS = {"kill_children", "pause_children", "roll_back_coordinator"}
 # A site's cold start during a rollback of the coordinator counts as a rollback of both, which can
 # lose confirmed data. The simulator has that case.
-EXCLUSIVE_FAULTS = {
-    "roll_back_coordinator",
-    "roll_back_site",
-    "restore_backup",
-    "reboot_group",
-    "lose_copy",
-}
+ROLLBACK_PERMIT_COUNTS = {"roll_back_coordinator": CONCURRENT_FAULT_COUNT} | dict.fromkeys(
+    ("roll_back_site", "restore_backup", "reboot_group", "lose_copy"), 1
+)

@@ -44,6 +44,7 @@ class SiteGroup(Group):
         self.services = {}  # By node: those of its latest boot.
         self.store_holders = {}  # By store key: the nodes that have an intact copy.
         self.is_added = not genesis
+        self._logged_epoch = 0
         self.highest_epoch = 0  # That it has logged, even if a rollback has lost the entry.
 
     def save_models(self):
@@ -51,6 +52,7 @@ class SiteGroup(Group):
 
     def roll_back_models(self, backup_ms):
         self.world.counters["site rolled back"] += 1
+        self._logged_epoch = 0
         for model in self.world.models.values():
             model.roll_back_site(self.name, backup_ms)
 
@@ -94,14 +96,16 @@ class SiteGroup(Group):
         return compute_noisy_values(true_values, job, self._keys.noise_key)
 
     def inspect_command(self, application, command):
-        if not (position := application.machine.state.log_position) or not position.epoch:
+        if not (position := application.machine.state.log_position):
             return
+        message = f"P8: {self.name} obeyed a message of an earlier epoch"
+        require(position.epoch >= self._logged_epoch, message)
+        self._logged_epoch = position.epoch
         self.highest_epoch = max(self.highest_epoch, position.epoch)
         entry = site_commands.decode_entry(command)
         call_position = isinstance(entry, site_commands.AttemptBatch) and entry.log_position
         if call_position and call_position.epoch < position.epoch:
-            is_ignored = not self.history.entries[-1].writes
-            require(is_ignored, f"P8: {self.name} obeyed a call of epoch {call_position.epoch}")
+            require(not self.history.entries[-1].writes, message)
 
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world

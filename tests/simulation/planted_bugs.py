@@ -260,7 +260,7 @@ PLANTED_BUGS = {
         lambda *arguments: True,
     ),
     "epoch_aborts_decided_attempt": PlantedBug(
-        "coordinator_rollback",
+        "coordinator_overrides",
         "P2: an epoch aborted",
         epoch,
         "continue_epoch_sweeps",

@@ -283,7 +283,8 @@ PRESETS = {
         "rollback_targets": ("coordinator",),
         "overrides_quorum": True,
         "query_count": 36,
-        "fault_interval_ms": 80,
+        "request_count": 60,
+        "burst_size": 1,
     },
     "forgeries": _PROTOCOL
     | {"rollback_targets": ("coordinator",), "query_count": 36, "forgery_rate": 1, "scan_ms": 250},
