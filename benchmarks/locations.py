@@ -25,7 +25,15 @@ from tests.support.network import Network, wait_until
 
 CLIENT_COUNT = 30
 FAULT_DELAY_S = 3.0
-LOSS_CASE_DURATION_S = 10.0
+IDLE_DURATION_S = 4.0
+LOSS_CASE_DURATION_S = 6.0
+LOSS_CASES = {  # The arguments of `measure_loss`.
+    "silent loss of the leader": ("leader", True, False),
+    "silent loss of an idle leader": ("leader", True, True),
+    "reset of the leader": ("leader", False, False),
+    "silent loss of a follower": ("follower", True, False),
+    "reset of a follower": ("follower", False, False),
+}
 ROW_COUNT = 2  # At each site.
 
 
@@ -43,7 +51,7 @@ class Benchmark:
 
     def measure_latency(self, duration_s: float) -> str:
         term_count = count_terms(self._network)
-        samples = self._run_load(duration_s, lambda: None)
+        samples = self._run_load(duration_s, None)
         self._check_samples(samples)
         latencies_ms = [sample.latency_ms for sample in samples]
         percentiles = statistics.quantiles(latencies_ms, n=100, method="inclusive")
@@ -52,7 +60,7 @@ class Benchmark:
             f"elections={count_terms(self._network) - term_count}"
         )
 
-    def measure_loss(self, role: str, is_silent: bool) -> str:
+    def measure_loss(self, role: str, is_silent: bool, is_idle: bool) -> str:
         """Destroy a replica with its disk. A silent loss closes no connection."""
         network, router = self._network, self._router
         leader, followers = network.get_leader("coordinator"), network.get_followers("coordinator")
@@ -65,14 +73,17 @@ class Benchmark:
             network.reboot_node(node.name)
             network.wipe_node(node.name)
 
-        samples = self._run_load(LOSS_CASE_DURATION_S, destroy_location)
+        if is_idle:  # Only the election timeout detects the loss, and the load starts meanwhile.
+            time.sleep(IDLE_DURATION_S)
+            destroy_location()
+        samples = self._run_load(LOSS_CASE_DURATION_S, None if is_idle else destroy_location)
         router.remove_faults()
         router.start_node(node)
         wait_until(lambda: network.get_states("coordinator")[node.name] in ("leader", "follower"))
         self._check_samples(samples)
         return f"requests={len(samples)} max_ms={max(sample.latency_ms for sample in samples):.0f}"
 
-    def _run_load(self, duration_s: float, inject_fault: Callable[[], None]) -> list[Sample]:
+    def _run_load(self, duration_s: float, inject_fault: Callable[[], None] | None) -> list[Sample]:
         start_s = time.monotonic()
 
         def time_request(index: int) -> Sample:
@@ -85,8 +96,9 @@ class Benchmark:
 
         with ThreadPoolExecutor(128) as executor:
             samples = executor.map(time_request, range(round(duration_s / REQUEST_INTERVAL_S)))
-            time.sleep(FAULT_DELAY_S + random.random() * REQUEST_INTERVAL_S)
-            inject_fault()
+            if inject_fault:
+                time.sleep(FAULT_DELAY_S + random.random() * REQUEST_INTERVAL_S)
+                inject_fault()
             return list(samples)
 
     def _check_samples(self, samples: Sequence[Sample]) -> None:
@@ -114,10 +126,8 @@ def run_cases(benchmark: Benchmark, router: Router, options: argparse.Namespace)
         print(f"{round_trip_ms:g} ms:", benchmark.measure_latency(options.seconds), flush=True)
     for round_trip_ms in options.loss_round_trips_ms * options.runs:
         router.location_round_trip_ms = round_trip_ms
-        for role in ("leader", "follower"):
-            for kind in ("silent", "reset"):
-                result = benchmark.measure_loss(role, kind == "silent")
-                print(f"{round_trip_ms:g} ms, {kind} loss of the {role}: {result}", flush=True)
+        for name, arguments in LOSS_CASES.items():
+            print(f"{round_trip_ms:g} ms, {name}:", benchmark.measure_loss(*arguments), flush=True)
 
 
 def main() -> None:

@@ -179,6 +179,27 @@ def test_paused_coordinator_is_hedged_with_the_same_key(start_server, monkeypatc
     is_resumed.set()
 
 
+def test_probe_that_waited_for_an_election_is_repeated(start_server, monkeypatch):
+    """Its duration would otherwise set the time that the silent coordinator still gets."""
+    monkeypatch.setattr(failover, "SLOW_PROBE_S", 0.01)
+    monkeypatch.setattr(failover, "PROBE_INTERVAL_S", 0)  # Every probe takes longer.
+    monkeypatch.setattr(connections, "INITIAL_RESPONSE_TIMEOUT_S", 60)
+    is_resumed, probes = threading.Event(), []
+    silent, healthy = start_server(delay_response(is_resumed, SAVED)), start_server(SAVED)
+    silent.answer_probe = delay_response(is_resumed, READY)
+    healthy.answer_probe = lambda: probes.append(True) or READY
+    assert Client([silent.url, healthy.url], "secret").count("patients", rho=1).id == "aa"
+    assert len(probes) == 2
+    is_resumed.set()
+
+
+def test_probe_replaces_an_expired_connection(start_server):
+    (endpoint,) = Client([start_server().url], "secret")._pool._endpoints
+    assert endpoint.probe_readiness(60)
+    endpoint._idle_connections[0].sock.shutdown(socket.SHUT_RDWR)
+    assert endpoint.probe_readiness(60)
+
+
 def test_rate_limited_hedge_leaves_the_first_request_running(start_server, monkeypatch):
     monkeypatch.setattr(failover, "SLOW_PROBE_S", 0.01)
     is_rejected = threading.Event()

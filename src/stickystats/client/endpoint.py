@@ -112,6 +112,8 @@ class Endpoint:
         """The probe passes through the replica's link, event loop and path to the leader."""
         try:
             response = self.send_request(_PROBE, timeout_s, lambda _: True)
+        except ExpiredConnection:  # The idle connections are now closed.
+            return self.probe_readiness(timeout_s)
         except (OSError, http.client.HTTPException):
             return False
         if response.status == 200:

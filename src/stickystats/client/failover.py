@@ -82,14 +82,24 @@ class Failover:
             own_ready = self._start_probes([running], timeout_s)
             if self._wait_for_response(SLOW_PROBE_S, own_ready):
                 continue
-            start_s = time.monotonic()
-            others_ready = self._start_probes(self.untried_endpoints, timeout_s)
-            self._wait_for_response(timeout_s, own_ready, others_ready)
+            others_ready, duration_s = self._time_probes(timeout_s, own_ready)
+            if duration_s > PROBE_INTERVAL_S and not self._wait_for_response(0, own_ready):
+                # They may have waited for an election, which says nothing about their speed.
+                others_ready, duration_s = self._time_probes(timeout_s, own_ready)
             # The allowance covers a handshake that only the running endpoint's probe needed.
-            allowance_s = 2 * (time.monotonic() - start_s)
+            allowance_s = 2 * duration_s
             if others_ready and not self._wait_for_response(allowance_s, own_ready):
                 return others_ready[0]
         return None
+
+    def _time_probes(
+        self, timeout_s: float, own_ready: list[Endpoint]
+    ) -> tuple[list[Endpoint], float]:
+        """Probe the untried endpoints. Return the ready ones, and the time until the first."""
+        start_s = time.monotonic()
+        ready_endpoints = self._start_probes(self.untried_endpoints, timeout_s)
+        self._wait_for_response(timeout_s, own_ready, ready_endpoints)
+        return ready_endpoints, time.monotonic() - start_s
 
     def _wait_for_response(self, timeout_s: float, *ready_lists: list[Endpoint]) -> bool:
         """Return whether the request has a response, or one of `ready_lists` an entry, in time."""
