@@ -23,3 +23,5 @@ restarts scans nothing until the absent one answers, unless it has a
 answers without a checksum, so it can contradict a copy only after its migration.
 
 **Rejected.** Saving the verdict on disk would not cover a replica that is absent from the first start.
+
+**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](store-provenance.md).

@@ -11,7 +11,7 @@ repeat no longer knew which URL to replace.
 
 **Tests.** The last two of `tests/recovery/test_outdated_addresses.py`.
 
-**Open.** If `node.toml` cannot be written, and the repeat names another address, `client.toml` keeps the first one. The new order
-causes this, but the old one failed on the likelier, identical repeat. Replacing an unknown URL would destroy a user's own.
+**A repeat with another address.** If `node.toml` could not be written, `client.toml` then kept the first one. Replacing an
+unknown URL would destroy a user's own, so the same write now records the URL by replica name, under `[replaced_urls]`.
 
 **Cost.** A restore does not keep addresses that a steward had set for one remote or stopped replica alone.

@@ -12,10 +12,10 @@ every other replica, which applies to three different states too.
 while one of them is down. It also refuses until a leader that differs has recorded the dispute: in 1 of 16 runs of
 `test_two_differing_replicas_answer_nothing_until_a_remedy`, the leader did so just after the resync, and then withheld its state.
 
-**Test.** `test_resync_that_decides_a_dispute_lists_what_every_follower_holds` in `tests/recovery/test_divergence.py`.
+**Superseded.** After a reboot no follower was trusted, so the operator could not choose a follower's state. Now
+[a copy has no vote](bug-copied-state-outvotes.md), which removes both problems.
 
-**Limit.** After a reboot no follower is trusted, so the leadership cannot move, and the operator cannot choose the
-follower's state. The follower keeps its files.
+**Test.** `test_resync_after_a_reboot_keeps_the_state_with_more_records` in `tests/recovery/test_divergence.py`.
 
 **Related faults,** from the same review. That test and `test_replica_that_differs_only_in_a_revocation_is_stopped`
 cover them.

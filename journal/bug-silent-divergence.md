@@ -40,7 +40,7 @@ since the emptied replica left it no quorum. That resync is now refused.
 A third independent tester (a model) replaced the third replica's disk during such a dispute. It copied the leader's
 state, which had lost charges, and the two outvoted the correct replica. A disputed replica now transfers its state only
 for a resync, which moves the leadership away from the replica that it names. So a third replica that needs a state
-transfer no longer ends a dispute. A copy made before the dispute was recorded [still counts](bug-copied-state-outvotes.md). `override-quorum` also
+transfer no longer ends a dispute. A copy made before the dispute was recorded [counted until 0.7.0](bug-copied-state-outvotes.md). `override-quorum` also
 deleted the marker of a dispute; it now keeps it, and refuses a disputed group that has a quorum.
 
 A resync still
