@@ -1,67 +1,55 @@
-"""Which URLs a client learns, and so sends its token to."""
+"""Which URLs a client learns, and so sends its token to. No test here opens a connection."""
 
 import pytest
 
 from stickystats import Client
-from tests.client.test_client import DOCUMENT, SAVED, build_problem, start_server  # noqa: F401
+from stickystats.client.endpoint import Response
+
+CONFIGURED_URL, MOVED_URL = "https://127.0.0.1:1", "https://127.0.0.1:2"
 
 
-def write_config(directory, url, token="secret"):
+def create_client(directory, url=CONFIGURED_URL, token="secret"):
     (path := directory / "client.toml").write_text(f'urls = ["{url}"]\ntoken = "{token}"\n')
-    return path
+    return Client.from_config(path)
+
+
+def receive_header(client, header):
+    response = Response(200, {"Moved-Replicas": header}, b"")
+    client._pool._learn_moved_replicas(client._pool._endpoints[0], response)
 
 
 def list_urls(client):
     return sorted(endpoint.url for endpoint in client._pool._get_endpoint_order())
 
 
-def build_announcement(header):
-    return 200, DOCUMENT, {"Moved-Replicas": header}
-
-
-@pytest.fixture
-def servers(start_server, tmp_path):  # noqa: F811
-    """A client of `tmp_path` has learned the second server's URL from the first."""
-    moved = start_server(SAVED)
-    configured = start_server(build_announcement(f"r2={moved.url}"))
-    with Client.from_config(write_config(tmp_path, configured.url)) as client:
-        client.get_release("aa")
-    return configured, moved
-
-
-def test_later_process_fails_over_to_a_learned_url(servers, tmp_path):
-    configured, moved = servers
-    configured.responses.append(build_problem(503, "unavailable"))
-    with Client.from_config(tmp_path / "client.toml") as client:
-        assert client.get_release("aa").id == "aa"
-    assert len(moved.requests) == 1
+def test_later_process_has_the_latest_valid_url(tmp_path):
+    receive_header(create_client(tmp_path), f"r2={MOVED_URL}/earlier")
+    receive_header(create_client(tmp_path), f"r2={MOVED_URL}&r3=invalid&r4&=")
+    assert list_urls(create_client(tmp_path)) == [CONFIGURED_URL, MOVED_URL]
 
 
 @pytest.mark.parametrize("change", ["forged", "truncated", "token", "urls"])
-def test_file_is_ignored_unless_this_configuration_wrote_it(servers, tmp_path, change):
-    (configured, moved), path = servers, tmp_path / "client.toml.moved"
-    content = path.read_text()
-    forged_content = content.replace(moved.url, f"{moved.url}/other")
+def test_file_is_ignored_unless_this_configuration_wrote_it(tmp_path, change):
+    receive_header(create_client(tmp_path), f"r2={MOVED_URL}")
+    content = (path := tmp_path / "client.toml.moved").read_text()
+    forged_content = content.replace(MOVED_URL, f"{MOVED_URL}/other")
     path.write_text({"forged": forged_content, "truncated": content[:-5]}.get(change, content))
-    url = f"{configured.url}/other" if change == "urls" else configured.url
-    config_path = write_config(tmp_path, url, "other" if change == "token" else "secret")
-    assert list_urls(Client.from_config(config_path)) == [url]
+    url = f"{CONFIGURED_URL}/other" if change == "urls" else CONFIGURED_URL
+    assert list_urls(create_client(tmp_path, url, "other" if change == "token" else "secret")) == [
+        url
+    ]
 
 
-def test_second_move_replaces_the_first(servers, tmp_path):
-    configured, moved = servers
-    for server in servers:
-        server.responses[:] = [build_announcement(f"r2={moved.url}/new&r3=invalid&r4&=")]
-    with Client.from_config(tmp_path / "client.toml") as client:
-        client.get_release("aa")
-        assert list_urls(client) == sorted([configured.url, f"{moved.url}/new"])
+def test_unwritable_file_costs_only_later_processes(tmp_path):
+    (tmp_path / "client.toml.moved").mkdir()
+    receive_header(client := create_client(tmp_path), f"r2={MOVED_URL}")
+    assert list_urls(client) == [CONFIGURED_URL, MOVED_URL]
 
 
 @pytest.mark.parametrize(
     ("url", "learned_url"),
-    [("https://127.0.0.1:1", "http://127.0.0.1:2"), ("http://127.0.0.1:1", "http://host.invalid")],
+    [(CONFIGURED_URL, "http://127.0.0.1:2"), ("http://127.0.0.1:1", MOVED_URL)],
 )
-def test_learned_url_never_removes_the_encryption(url, learned_url):
-    client = Client([url], "secret")
-    client._pool._add_moved_endpoints({"r2": learned_url})
+def test_sender_and_learned_url_both_need_tls(tmp_path, url, learned_url):
+    receive_header(client := create_client(tmp_path, url), f"r2={learned_url}")
     assert list_urls(client) == [url]

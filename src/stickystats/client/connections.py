@@ -99,7 +99,7 @@ class ConnectionPool:
                         timeout_s = min(2 * timeout_s, MAX_RESPONSE_TIMEOUT_S)
                     failures.append((endpoint.url, response))
                     continue
-                self._learn_moved_replicas(response)
+                self._learn_moved_replicas(endpoint, response)
                 if response.status not in RETRYABLE_STATUSES:
                     response = failover.finish(response)
                     self._preferred_endpoint = failover.faster_endpoint or endpoint
@@ -139,10 +139,10 @@ class ConnectionPool:
         first_index = endpoints.index(preferred) if preferred in endpoints else 0
         return endpoints[first_index:] + endpoints[:first_index]
 
-    def _learn_moved_replicas(self, response: Response) -> None:
-        """Its sender already has the token: TLS has authenticated it, or it is on loopback."""
+    def _learn_moved_replicas(self, sender: Endpoint, response: Response) -> None:
+        """Only a `sender` that TLS has authenticated can name a recipient of the token."""
         header = response.headers.get(MOVED_REPLICAS_HEADER)
-        if header and header != self._moved_header:
+        if sender.has_tls and header and header != self._moved_header:
             self._moved_header, previous_endpoints = header, self._moved_endpoints
             self._add_moved_endpoints(dict(parse_qsl(header)))
             if self._moved_url_file and (endpoints := self._moved_endpoints) != previous_endpoints:
@@ -151,13 +151,12 @@ class ConnectionPool:
                 )
 
     def _add_moved_endpoints(self, urls: Mapping[str, str]) -> None:
-        """A client that uses TLS verifies a learned URL with the same `ca_file`."""
+        """Each needs TLS: behind a tunnel, the coordinator's loopback is not the client's."""
         known_endpoints = {endpoint.url: endpoint for endpoint in self._get_endpoint_order()}
-        requires_tls = any(endpoint.has_tls for endpoint in self._endpoints)
         for name, url in urls.items():
             with suppress(ConfigurationError):
                 endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file)
-                if endpoint.has_tls or not requires_tls:
+                if endpoint.has_tls:
                     self._moved_endpoints = self._moved_endpoints | {name: endpoint}
         for endpoint in set(known_endpoints.values()).difference(self._get_endpoint_order()):
             endpoint.close_connections()
