@@ -31,6 +31,10 @@ Sites store two facts that only the coordinator can sign: its log position, and 
 - **A retryable error is enough.** The log remembers each call's outcome, so a client's retry got the same aborted release
   for ever. The call is now admitted again. The refusal also released the idempotency key, so a retry after a rotation would
   have drawn again. The key now stays bound, which made its rebinding by the repair unnecessary.
+- **A floor refunds the lost attempts soon enough.** The restored log's open attempts hold the floor down, so sites refused
+  requests that fit, once the dataset had opened. The simulator found it. A site now aborts unknown attempts when it logs the epoch.
+- **A bound key identifies its retry.** A pooled request's definitions include t, so the identical retry got
+  `idempotency_conflict` after a steward's change. An aborted key now keeps its snapshot, and is bound again.
 - **A counted vote is safe to keep in doubt.** A restored site reserved such an undecided attempt, and charged it when a
   floor passed, even if a rollback had lost the attempt. The leader now asks for that vote again. The price: if the site
   has lost its rows too, the request is refused at no cost, where it used to wait.

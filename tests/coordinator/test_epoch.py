@@ -13,7 +13,8 @@ from stickystats.coordinator.state.open_requests import SWEEP_STEP_REQUESTS
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Commit, Decision, Prepare
 from stickystats.site.state import commands as site_commands
-from tests.simulation.direct import SITE_NAMES
+from stickystats.site.state.audit import decode_audit_event
+from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
@@ -224,13 +225,13 @@ class TestOutcomes:
     @pytest.mark.parametrize("is_other_attempts", [False, True])
     def test_forged_proof_finishes_no_attempt(self, coordinator, is_other_attempts):
         site = coordinator.sites[OTHER_SITES[0]]
-        other_id = coordinator.request_release(PROBE_QUERIES[1])
-        [other_attempt] = site.dataset.attempts.values()
-        assert other_attempt.release_id == other_id and other_attempt.decision
+        coordinator.request_release(PROBE_QUERIES[1])
+        *_, (_, _, encoded) = site.application.machine.audit.scan()
+        decision = decode_audit_event(encoded).decision if is_other_attempts else Decision("ada")
         with coordinator.withhold_calls(Prepare, LAST_SITE):
             release_id = coordinator.apply_command(REQUEST).release_id
-        attempt = site.dataset.attempts[coordinator.machine.state.last_attempt]
-        attempt.decision = other_attempt.decision if is_other_attempts else Decision("ada")
+        proofs = {coordinator.machine.state.last_attempt: decision}
+        site.application.reporter._find_commit_proofs = lambda machine: proofs
         coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
         assert coordinator.machine.get_release(release_id).refusal == EPOCH_REFUSAL
 
@@ -254,6 +255,35 @@ class TestOutcomes:
         coordinator.settle_messages()
         assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
         assert not any(reserved for _, reserved in coordinator.get_coordinator_accounts().values())
+
+    def test_site_refunds_a_lost_attempt_before_the_dataset_opens(self, coordinator):
+        with coordinator.withhold_calls(Prepare, LAST_SITE):
+            coordinator.apply_command(REQUEST)  # Holds the floor below the lost attempt.
+            disks = coordinator.copy_disks()
+            coordinator.request_release(PROBE_QUERIES[1])
+        site = coordinator.sites[OTHER_SITES[0]]
+        assert site.get_account() == ("0", "0.2")
+        coordinator.boot_from_disks(disks, silent_site=LAST_SITE)
+        assert site.get_account() == ("0", "0.1")
+
+    def test_pooled_retry_keeps_its_snapshot_after_a_change_of_t(self):
+        log = CoordinatorLog()
+        first = log.requests[log.admit_count({"rho": 1}, key="key", output="pooled").release_id]
+        log.refuse_release(first.release_id, EPOCH_REFUSAL)
+        log.update_policy(LAST_SITE, pooled_max_colluding=1)
+        log.rotate_snapshot(LAST_SITE, "next")
+        retry = log.requests[log.admit_count({"rho": 1}, key="key", output="pooled").release_id]
+        assert retry.network_snapshot_id == first.network_snapshot_id
+        assert (
+            log.admit_count({"rho": 2}, key="key", output="pooled").refusal.code
+            == "idempotency_conflict"
+        )
+
+    def test_large_decision_does_not_grow_a_sites_checkpoint(self):
+        site, decision = HonestSite(LAST_SITE), Decision("ada", supersedes=(2**40,) * 100_000)
+        site.send_calls(create_prepare(1, PROBE_QUERIES[:1]))
+        site.send_calls(Commit(DATASET, (1,), decisions={1: decision}))
+        assert site.get_account() == ("0.1", "0") and len(site.application.serialize()) < 100_000
 
 
 class TestFence:

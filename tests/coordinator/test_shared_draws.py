@@ -8,6 +8,7 @@ from stickystats.protocol.messages import Commit, Prepare
 from stickystats.query.identity import get_statistic_id
 from stickystats.site.state.audit import decode_audit_event
 from tests.coordinator.test_epoch import LAST_SITE, drop_last_site
+from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
@@ -111,3 +112,34 @@ def test_dropped_sites_commit_costs_the_first_payer(log):
     log.change_roster(SITES[:2])
     log.apply_entry(commands.SettleAttempts(SITES[2], POSITION, {number: True}))
     assert list_quotas(log) == ["1", "1"]
+
+
+def test_aborted_release_pays_for_a_draw_that_a_lost_release_committed(coordinator):
+    release_id = coordinator.submit(create_admit_command("ada", [SHARED, OTHER])).release_id
+    disks = coordinator.copy_disks()
+    with coordinator.withhold_calls(Commit, *SITE_NAMES) as calls:
+        coordinator.settle_messages()
+        start_release(coordinator, "bob", SHARED)
+        last_call_id = max(call.call_id for _, call in calls)
+        for site, call in calls:
+            if call.call_id == last_call_id:
+                site.receive(call)
+        coordinator.settle_messages()
+    coordinator.boot_from_disks(disks)
+    coordinator.settle_messages()
+    assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
+    assert list_quotas(coordinator) == ["0.1", "0"]
+
+
+def test_abandoned_pooled_release_costs_no_quota(log):
+    request = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
+    log.apply_entry(
+        commands.RecordVotes(b"", 1, {}, ((request.release_id, request.attempt, b"x"),))
+    )
+    log.change_roster(SITES[:2])
+    roster_id = log.dataset.proposed_roster_id
+    log.submit_command(commands.AbandonReleases(DATASET, roster_id, (request.release_id,)))
+    log.apply_entry(
+        commands.Refuse(request.release_id, request.attempt, {}, request.withdrawal, SITES[:2])
+    )
+    assert log.dataset.accounts[SITES[0]].charged and list_quotas(log) == ["0", "0"]

@@ -87,7 +87,7 @@ class RandomHistory:
         for added_field in (
             b',"restricted_ids":[]',
             b',"is_unpublished":false',
-            b',"decision":null',
+            b',"commit_sequence":0',
         ):
             encoded = encoded.replace(added_field, b"")
         # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.

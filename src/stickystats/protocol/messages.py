@@ -338,7 +338,8 @@ class Acknowledgement(Message, frozen=True, tag=2):
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
-    needs_proofs: bool = False  # Until the site has reported after a cold start or a rollback.
+    # Set until the site has reported after a cold start or a rollback.
+    open_attempts: tuple[Number, ...] | None = None
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -376,7 +377,7 @@ class Status(Message, frozen=True, tag=2):
     rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
     is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
     log_position: LogPosition | None = None  # The latest in the site's log.
-    # By committed attempt. Answers `needs_proofs`, once the site has logged that `fence_id`.
+    # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
     commit_proofs: dict[Number, Decision] | None = None
 
 

@@ -452,7 +452,7 @@ class Coordinator:
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                     log_position=self._site_checks.get_signed_position(),
                     replaced_position=self._site_checks.get_replaced_position(link),
-                    needs_proofs=not is_checked,
+                    open_attempts=None if is_checked else get_sparse_floor().open_numbers,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

@@ -29,7 +29,6 @@ from stickystats.coordinator.state.drops.supersession import Supersession
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
 from stickystats.coordinator.state.idempotency import (
     check_idempotency_key,
-    move_key,
     release_retried_key,
 )
 from stickystats.coordinator.state.ledger import Demand, Ledger
@@ -170,8 +169,6 @@ class Admission:
                 return release_id  # It is refused, so it binds no key.
             if new_key is not None:
                 key_group = self._assign_key_group(request)
-            elif command.idempotency_key is not None:
-                move_key(self._archive, command, self._assign_key_group(request))
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)
@@ -529,7 +526,10 @@ class Admission:
         """Record the charges of `entry.charged_sites`, under a network snapshot of those alone."""
         network_id = request.network_snapshot_id
         partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
-        self.ledger.charge_with_quota(request, partial_id)
+        if request.dropped_sites and read_mechanism(request.definitions[0]):
+            self.ledger.charge(request, partial_id)  # The operator abandoned it, so no quota pays.
+        else:
+            self.ledger.charge_with_quota(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)
 
     def _defer_quota(self, request: Request) -> None:

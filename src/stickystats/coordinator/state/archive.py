@@ -37,6 +37,7 @@ _RECOVERED_NETWORKS = b"N"
 _SOURCE = b"Y"
 _REOPENED_PAYER = b"H"
 _POOLED_SUFFIX = b"p"
+_ABORTED_MARKER = b"\x02"
 
 
 class NetworkRecord(Message, frozen=True):
@@ -405,6 +406,13 @@ class Archive:
 
     def release_key_group(self, key_group: int) -> None:
         self._records.put(_RELEASED_KEYS + key_group.to_bytes(8), b"")
+
+    def abort_key_group(self, key_group: int) -> None:
+        """Its keys keep their network snapshot, and a retry binds each to a new group."""
+        self._records.put(_RELEASED_KEYS + key_group.to_bytes(8), _ABORTED_MARKER)
+
+    def is_key_group_aborted(self, key_group: int) -> bool:
+        return self._records.get(_RELEASED_KEYS + key_group.to_bytes(8)) == _ABORTED_MARKER
 
     def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
         """Record released `key_groups` for `rebind_key_groups`."""

@@ -26,7 +26,7 @@ def apply_call(
     call: Call,
     command: Command,
     apply_command: Callable[[Command], Outcome],
-    is_aborted: Callable[[bytes], bool],
+    is_aborted: Callable[[bytes], bool] = lambda _: False,
 ) -> Outcome:
     """Return the outcome of the first applied copy of `call`, unless its release `is_aborted`."""
     token_command = _get_token_command(command)

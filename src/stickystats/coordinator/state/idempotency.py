@@ -2,12 +2,11 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.query.identity import hash_fields
+from stickystats.query.pooled import read_mechanism
 
 
 def get_request_digest(dataset: str, definitions: Sequence[bytes]) -> bytes:
@@ -17,7 +16,7 @@ def get_request_digest(dataset: str, definitions: Sequence[bytes]) -> bytes:
 def check_idempotency_key(
     archive: Archive, command: Admit, digest: bytes = b""
 ) -> tuple[bytes, bytes] | None:
-    """Return the id of a key that is used for the first time, and the request's `digest`."""
+    """Return the id of a key that is new or whose request was aborted, and the `digest`."""
     if command.idempotency_key is None:
         return None
     idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
@@ -26,9 +25,14 @@ def check_idempotency_key(
     if record is None:
         return idempotency_id, digest
     pinned = command.network_snapshot_id or record.network_snapshot_id
-    if (digest, pinned) != (record.request_digest, record.network_snapshot_id):
+    is_aborted = archive.is_key_group_aborted(record.key_group)
+    is_equal = digest == record.request_digest
+    if is_aborted and read_mechanism(command.definitions[0]):
+        # A steward's change of `max_colluding` gives the same request other definitions.
+        is_equal = archive.get_network(record.network_snapshot_id).record.dataset == command.dataset
+    if not is_equal or pinned != record.network_snapshot_id:
         raise create_conflict_error(command.idempotency_key)
-    return None
+    return (idempotency_id, digest) if is_aborted else None
 
 
 def create_conflict_error(key: str) -> Refused:
@@ -47,13 +51,7 @@ def release_retried_key(archive: Archive, command: Admit, request: Request | Non
 
 
 def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:
-    if archive.get_idempotency(command.idempotency_id) is None:
+    previous = archive.get_idempotency(command.idempotency_id)
+    if previous is None or archive.is_key_group_aborted(previous.key_group):
         record = IdempotencyRecord(command.request_digest, command.network_snapshot_id)
         archive.put_idempotency(command.idempotency_id, record)
-
-
-def move_key(archive: Archive, command: Admit, key_group: int) -> None:
-    """Put the bound key of `command` into `key_group`. A retryable refusal left it in another."""
-    idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key or "")
-    if (record := archive.get_idempotency(idempotency_id)) and record.key_group != key_group:
-        archive.put_idempotency(idempotency_id, replace(record, key_group=key_group))

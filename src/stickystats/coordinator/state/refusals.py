@@ -40,9 +40,10 @@ def refuse_request(
         refusal = add_earlier_release(state, archive, request, refusal)
     archive.put_refusal(request.release_id, refusal, request.personal_refusals)
     archive.clear_inherited_contexts(request.release_id)
-    if (
-        refusal.code != "unavailable"
-    ):  # Its retry must get the same snapshot, and so the same bytes.
+    if refusal.code == "unavailable":
+        for key_group in request.key_groups:
+            archive.abort_key_group(key_group)
+    else:
         _release_keys(state, archive, queue, request)
     queue.remove_request(request)
 

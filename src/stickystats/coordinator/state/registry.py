@@ -80,6 +80,8 @@ class Registry:
         if dataset.is_open and not state.outdated_sites:
             return []
         sites = self._archive.get_roster(dataset.roster_id).site_names
+        if dataset.is_open:  # It was created since the rollback, or only other sites are outdated.
+            return sorted(set(state.outdated_sites).intersection(sites))
         return [site for site in sites if not state.is_site_recovered(site)]
 
     def _create_unavailable_error(self, dataset_name: str) -> Refused:

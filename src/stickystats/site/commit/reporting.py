@@ -9,12 +9,15 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Decision, Status
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
+from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import RecordLogPosition
 from stickystats.site.state.machine import SiteMachine
 
 STATUS_INTERVAL_MS = 1000.0
 # Used until the coordinator has acknowledged this leader and its latest event.
 PENDING_STATUS_INTERVAL_MS = 200.0
+# A cheating coordinator controls the size of a decision. An honest one needs about 100 bytes each.
+MAX_PROOF_BYTES = 8 * 2**20
 
 
 class Reporter:
@@ -114,7 +117,13 @@ class Reporter:
         assert self.acknowledgement is not None
         position, state = self.acknowledgement.log_position, machine.state
         number = self._get_acknowledged_event_number(machine)
-        entry = RecordLogPosition(0, position, self.acknowledgement.replaced_position, number)
+        entry = RecordLogPosition(
+            0,
+            position,
+            self.acknowledgement.replaced_position,
+            number,
+            self.acknowledgement.open_attempts,
+        )
         is_new = state.is_new_position(position) or number > state.confirmed_event_number
         if not is_new or entry == self._proposed_entry:
             return None
@@ -124,16 +133,21 @@ class Reporter:
     def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, Decision] | None:
         """Return `None` until the fence is logged, since a delayed commit could still follow."""
         acknowledgement, state = self.acknowledgement, machine.state
-        if acknowledgement is None or not acknowledgement.needs_proofs:
+        if acknowledgement is None or acknowledgement.open_attempts is None:
             return None
         if state.log_position is None or state.is_fenced(acknowledgement.log_position):
             return None
-        return {
-            number: attempt.decision
-            for dataset in state.datasets.values()
-            for number, attempt in dataset.attempts.items()
-            if attempt.decision is not None
-        }
+        proofs, size_bytes, open_attempts = {}, 0, set(acknowledgement.open_attempts)
+        for dataset in state.datasets.values():
+            for number in sorted(dataset.attempts.keys() & open_attempts):
+                if (
+                    sequence := dataset.attempts[number].commit_sequence
+                ) and size_bytes < MAX_PROOF_BYTES:
+                    _, _, encoded = next(machine.audit.scan(sequence))
+                    size_bytes += len(encoded)
+                    if decision := decode_audit_event(encoded).decision:
+                        proofs[number] = decision
+        return proofs
 
     def notify_waiters(self, machine: SiteMachine) -> None:
         """An event is confirmed once the site could prove its loss to a rolled-back coordinator."""

@@ -320,6 +320,7 @@ class RecordLogPosition(Entry, frozen=True, tag=70):
     log_position: LogPosition | None
     replaced_position: LogPosition | None
     event_number: int  # The latest of this site's events in the log up to `log_position`.
+    open_attempts: tuple[int, ...] | None = None
 
 
 class ConfirmEvent(Entry, frozen=True, tag=58):

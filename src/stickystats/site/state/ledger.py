@@ -278,7 +278,7 @@ class Ledger:
         name, number, decision = entry.dataset, entry.attempt, entry.decision
         payer = "" if decision is None else decision.payer
         self._append_outcome("commit", name, number, attempt, cost, "", payer, decision)
-        attempt.decision = decision
+        attempt.commit_sequence = 0 if decision is None else self._state.sequence
         if entry.attempt in dataset.in_doubt_draws:
             self._resolve_doubt(entry.dataset, entry.attempt, keeps_charge=True)
 
@@ -346,11 +346,14 @@ class Ledger:
         for number, attempt in attempts.items():
             self._add_doubt(number, attempt)
 
-    def restore_decided_releases(self) -> None:
-        """Log the decided attempts in doubt, which a rolled-back coordinator may have published."""
-        for dataset in self._state.datasets.values():
-            for number in list(dataset.in_doubt_releases):
+    def start_epoch(self, open_attempts: Collection[int] | None) -> None:
+        """Settle what no call will end, since the coordinator now has only `open_attempts`."""
+        for name, dataset in self._state.datasets.items():
+            for number in list(dataset.in_doubt_releases):  # It may have published them.
                 self._restore_closed_release(dataset, number)
+            if open_attempts is not None:
+                for number in sorted(dataset.attempts.keys() - open_attempts):
+                    self._abort(name, number, "closed by the coordinator")
 
     def refund_closed_attempts(self, dataset_name: str, superseded_numbers: Iterable[int]) -> None:
         """Abort the prepared attempts that a restore has closed, since no call will end them."""

@@ -100,7 +100,9 @@ class SiteMachine:
             case commands.RecordColdStart() if state.key_check_value:
                 state.is_cold_start_unchecked = True
             case commands.RecordLogPosition():
-                if self._accept_log_position(entry.log_position, entry.replaced_position):
+                if self._accept_log_position(
+                    entry.log_position, entry.replaced_position, entry.open_attempts
+                ):
                     number = max(state.confirmed_event_number, entry.event_number)
                     state.confirmed_event_number = number
             case commands.ConfirmEvent():
@@ -130,7 +132,10 @@ class SiteMachine:
         return None
 
     def _accept_log_position(
-        self, position: LogPosition | None, replaced_position: LogPosition | None = None
+        self,
+        position: LogPosition | None,
+        replaced_position: LogPosition | None = None,
+        open_attempts: tuple[int, ...] | None = None,
     ) -> bool:
         # The check runs in the log, because a call's scan can end after a new fence was logged.
         if self.state.is_fenced(position, replaced_position):
@@ -138,7 +143,7 @@ class SiteMachine:
         if self.state.is_new_position(position):
             previous, self.state.log_position = self.state.log_position, position
             if position and position.epoch != (previous.epoch if previous else 0):
-                self.ledger.restore_decided_releases()
+                self.ledger.start_epoch(open_attempts)
         return True
 
     def _check_noise_key(self) -> None:

@@ -9,7 +9,6 @@ import msgspec
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.messages import (
     DatasetView,
-    Decision,
     LogPosition,
     NumberRanges,
     Policy,
@@ -55,7 +54,7 @@ class Attempt(msgspec.Struct):
     is_charge_inherited: bool = False
     is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
-    decision: Decision | None = None  # Of its commit. It proves that to a rolled-back coordinator.
+    commit_sequence: int = 0  # Of the audit event with its `Decision`, if it has one.
 
 
 class SpendingTime(NamedTuple):
