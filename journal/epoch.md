@@ -70,3 +70,19 @@ One site, for one release of one count, counted on the in-memory groups of `test
 Entries of 0.6.0 must replay with their first results, so the part of the inference that ran in `apply` remains in
 `coordinator/state/legacy/`. An upgrade before the end of a recovery starts an epoch. Version 0.6.0 signed no decision, so
 the attempts that were open at its rollback count as decided.
+
+## Size
+
+The goal was 1,000 fewer lines of recovery, and it was missed. The current code lost 700 lines, but the replay of old
+entries takes 1,159 more, so the total grew by 459. These are whole files under `src/stickystats/`, by `wc -l`, once the
+epoch and the repair were both in place. Paths without a package are in `coordinator/`.
+
+| Part | Files, in either version | 0.6.0 | 0.7.0 |
+|---|---|---|---|
+| Detection, epoch and payers | `state/{cold_start,rollback,lost_rosters,unrecovered_charges,payers}`, `commit/{shared_draws,signatures}`, `recovery/*.py` | 545 | 588 |
+| Repair | `api/lost_releases`, `commit/{*recovery*,first_payers,withheld_schemas}`, `recovery/repair/`, `{protocol,site/commit,steward}/recovery` | 1,588 | 1,625 |
+| A site's restore | `commit/history`, `site/state/{restore,settings,policy_update}`, `site/server/history_server`, `steward/{restore,reconciliation}` | 1,323 | 1,327 |
+| Drops | `commit/pooled_drain`, `server/resolution`, `state/{redirects,settlement,supersession}`, `state/drops/` | 913 | 392 |
+| Ordinary files that held parts of these | `state/{admission,ledger,registry,machine,model,commands}`, `commit/{coordinator,driver}` | 3,693 | 3,430 |
+| Current code | | 8,062 | 7,362 |
+| Replay and upgrade | `state/upgrade`, `state/legacy/` | 22 | 1,181 |

@@ -295,6 +295,9 @@ class TestFence:
         coordinator.restart()
         refusal = coordinator.submit(REQUEST).refusal
         assert refusal.code == "unavailable" and LAST_SITE in refusal.detail
+        assert (
+            coordinator.submit(replace(REQUEST, network_snapshot_id=bytes(32))).refusal == refusal
+        )
         if is_dropped:
             drop_last_site(coordinator)
         else:

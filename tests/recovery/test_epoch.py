@@ -45,6 +45,7 @@ def test_restore_aborts_an_undecided_release_and_keeps_its_draws(gated_network, 
         pass
     response = network.request_release([ages.create_new_count()], 0, node="coordinator-r1")
     assert response.status == 503 and LAST_SITE in response.json()["detail"]
+    assert network.get_release("0" * 64, 0, node="coordinator-r1").status == 503
     gates[LAST_SITE].set()
     with network.create_client() as client:
         with pytest.raises(RolledBack, match="at no cost"):
@@ -52,6 +53,7 @@ def test_restore_aborts_an_undecided_release_and_keeps_its_draws(gated_network, 
         assert list_accounts(network) == {("0", "0")}
         assert [draw.state for draw in network.get_ledger("site-01")] == ["refunded"]
         assert client.release(network.dataset, STATISTICS).id == release_id
+    assert network.get_release("0" * 64, 0).status == 404
     assert [draw.state for draw in network.get_ledger("site-01")] == ["charged"]
     assert list_accounts(network) == {("0.6", "0")}
 

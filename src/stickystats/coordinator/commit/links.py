@@ -60,7 +60,6 @@ class Link:
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     fence_id: bytes = b""  # As the site reports it.
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
-    last_status: Status | None = None
     drifted_datasets: tuple[str, ...] = ()
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
     min_round_trip_ms: float = math.inf
@@ -115,7 +114,7 @@ class Link:
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
         self.fence_id = status.log_position.fence_id if status.log_position else b""
-        self.replicas[peer], self.last_status = None, status
+        self.replicas[peer] = None
         return True
 
     def get_status_delay_ms(self, now_ms: float) -> int:

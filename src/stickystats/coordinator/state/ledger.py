@@ -26,7 +26,7 @@ class Demand(NamedTuple):
 
     uncharged: SiteAmounts  # Of the draws that are not charged.
     unreserved: SiteAmounts  # Of those, the ones that no other request holds.
-    # Every holder reserves quota for a shared draw, and the first to publish pays. If only the
+    # Every holder reserves quota for a shared draw, and the first decided one pays. If only the
     # first holder reserved, its refusal would leave the others to pay past their quotas.
     quota: SiteAmounts
     site_order: Sites  # In which a refusal names the sites.
@@ -76,14 +76,6 @@ class Ledger:
             for index, definition in enumerate(request.definitions)
             if self.list_uncharged_costs(select_statistic(request, index), network)
         ]
-
-    def is_uncharged(self, request: Request, drawn_id: bytes) -> bool:
-        """Return whether a site that draws `drawn_id` for `request` has yet to charge it."""
-        network = self._archive.get_network(request.network_snapshot_id)
-        uncharged = self._charges.get_uncharged_sites(request.dataset, [drawn_id], network)
-        if not uncharged or not request.restrictions:
-            return bool(uncharged)
-        return drawn_id in list_draws(request, uncharged[drawn_id])
 
     def has_shared_draw(self, request: Request) -> bool:
         """Return whether a site has charged one of the draws, or holds it for another request."""

@@ -60,6 +60,8 @@ class Registry:
         if pinned_id is not None:
             network = self._archive.find_network(pinned_id)
             if network is None or network.record.dataset != dataset_name:
+                if not dataset.is_open:  # The repair may still record it.
+                    self.check_dataset_is_open(dataset_name)
                 detail = f"dataset {dataset_name!r} has no snapshot {pinned_id.hex()}"
                 raise Refused("not_found", detail)
             return pinned_id

@@ -290,6 +290,9 @@ class ReleaseHandlers:
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
         if release is None:
+            for name, dataset in self._backend.machine.state.datasets.items():
+                if not dataset.is_open:  # The repair may still recover the release.
+                    self._backend.machine.registry.check_dataset_is_open(name)
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
             refusal = select_refusal(release, caller.name, caller.is_administrator)

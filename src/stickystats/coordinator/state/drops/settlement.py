@@ -29,7 +29,7 @@ def add_unsettled_attempt(
     costs = tuple(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
-    # A pooled commit is exempt. After a rollback, `Ledger.defer_quota` reserves the quota instead.
+    # A pooled commit is exempt. So was, in version 0.6.0, one from before a rollback.
     is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
     payer = request.analyst if state.rules_version and not is_exempt else ""
     record = UnsettledAttempt(
