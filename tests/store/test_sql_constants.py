@@ -65,6 +65,15 @@ def test_input_can_be_recoded_to_the_spelling_of_the_result(tmp_path, declaratio
     assert evaluate_expression(tmp_path, expression, declaration, values, LOWER_CASE_SEX) == [1, 0]
 
 
+@pytest.mark.parametrize(
+    "condition", ["v = 'female'", "'female' = v", "v IN ('female')", "v LIKE 'female%'"]
+)
+def test_comparison_requires_the_spelling_of_the_input(tmp_path, condition):
+    expression = f"CASE WHEN {condition} THEN 'female' END"
+    with pytest.raises(LoadError, match=r"t\.v spells it 'Female'"):
+        evaluate_expression(tmp_path, expression, SEX, ["Female"], LOWER_CASE_SEX)
+
+
 def test_other_spelling_of_a_result_value_is_refused(tmp_path):
     with pytest.raises(LoadError, match="the schema's x spells it 'female'"):
         evaluate_expression(tmp_path, "if(v, 'Female', NULL)", BOOLEAN, ["Y"], LOWER_CASE_SEX)

@@ -34,19 +34,32 @@ def find_constant_errors(
                 domains.append((label, column.domain))
                 if codes := staged.vocabularies[column.name]:
                     vocabularies.append((label, column.domain, sorted(codes)))
-    domains += [(f"the schema's {column.name}", column) for column in schema.columns]
     categories: dict[str, tuple[str, str]] = {}
     for label, domain in domains:
         values.update(domain.values)
         for value in domain.values:
             categories.setdefault(fold_category_value(value), (label, value))
+    # The result can have the schema's spelling of an input's value, but a comparison would miss it.
+    compared_texts = {
+        _get_literal_part(constant)
+        for constant in constants
+        if constant.previous_token not in ("then", "else", "ilike")
+    }
+    input_categories = set(categories)
+    for output in schema.columns:
+        for value in output.values:
+            folded_value = fold_category_value(value)
+            categories.setdefault(folded_value, (f"the schema's {output.name}", value))
+            if value not in compared_texts or folded_value not in input_categories:
+                values.add(value)
     texts = {constant.text for constant in constants}
     for constant in constants:
-        text = _LITERAL_PART.sub(r"\1", constant.text, count=1)
+        text = _get_literal_part(constant)
         if constant.text in values or text in values:
             continue
         match = categories.get(fold_category_value(text.strip())) or _find_code(text, vocabularies)
-        if match is None or (constant.ignores_case and match[1].lower() == text.lower()):
+        ignores_case = constant.previous_token == "ilike"
+        if match is None or (ignores_case and match[1].lower() == text.lower()):
             continue
         if text == f"{match[1]}." and match[1] in texts & values:
             continue  # `code = 'I10' OR code LIKE 'I10.%'`, where no code is below I10.
@@ -54,6 +67,10 @@ def find_constant_errors(
             f"line {constant.line_number}: the constant {quote_value(constant.text)} matches no "
             f"value, since {match[0]} spells it {quote_value(match[1])}; use that spelling"
         )
+
+
+def _get_literal_part(constant: Constant) -> str:
+    return _LITERAL_PART.sub(r"\1", constant.text, count=1)
 
 
 def _find_code(

@@ -27,7 +27,7 @@ _DATE_PART_CONTEXT = re.compile(r"date_?(diff|part|sub|trunc)\(", re.IGNORECASE)
 class Constant:
     text: str
     line_number: int
-    ignores_case: bool  # Whether it is the pattern of an ILIKE.
+    previous_token: str  # In lower case.
 
 
 @dataclass
@@ -74,7 +74,7 @@ def load_query(path: Path) -> Query:
         elif token_type != duckdb.token_type.string_const:
             query.names.add(text.lower())
         elif not _DATE_PART_CONTEXT.fullmatch("".join(context)):
-            query.constants.append(Constant(text, line_number, context[1].lower() == "ilike"))
+            query.constants.append(Constant(text, line_number, context[1].lower()))
         context = [context[1], token[0]]
     query.sql += sql[copied_length:]
     return query
