@@ -42,6 +42,7 @@ def count_values(directory, draft):
         (pa.array([datetime.datetime(2024, 1, 31, 8)]), "timestamp", 1),
         (["E11.9", "e119", "I10", "NULL"], "code", 3),
         (["E11.9|I10", ""], "codes", 2),
+        (["{E11.9,I10}", "{I10}", "{}", "\\N"], "codes", 4),
         (pa.array([["a", "b"], []]), "codes", 2),
         (["02139", "10001"], "text", 2),
         ([f"note {number}" for number in NUMBERS], "text", 20),
@@ -52,6 +53,29 @@ def test_clean_column_loads_under_its_draft(tmp_path, values, expected_type, exp
     draft, tables = draft_files(tmp_path, create_files(values))
     assert (tables["t"]["v"]["type"], draft.warnings) == (expected_type, [])
     assert count_values(tmp_path, draft) == expected_count
+
+
+def test_fhir_references_join_with_their_ids(tmp_path):
+    files = {
+        "patient.csv": "id,age\n1,50\n2,60\n",
+        "t.csv": "subject.reference,v\nPatient/1,5\nPatient/1,6\n",
+    }
+    draft, _ = draft_files(tmp_path, files)
+    query = "SELECT 1 AS id, count(*) AS x FROM t JOIN patient ON subject_reference = patient.id"
+    assert load_query(tmp_path, query, {}, draft.text) == [2]
+
+
+def test_array_literals_of_an_ambiguous_system_load_as_lists(tmp_path):
+    draft, _ = draft_files(tmp_path, create_files(["{860975,161}", "{161}"]))
+    query = "SELECT 1 AS id, count(*) AS x FROM t WHERE list_contains(v, '161')"
+    assert load_query(tmp_path, query, {}, draft.text) == [2]
+
+
+def test_row_id_of_a_diagnosis_is_not_drafted_as_a_code(tmp_path):
+    rows = "".join(f"D{index},E119\n" for index in range(600))
+    draft, tables = draft_files(tmp_path, {"t.csv": f"diagnosisid,dx\n{rows}"})
+    assert tables["t"]["diagnosisid"]["type"] != "code"
+    assert (tables["t"]["dx"]["type"], draft.warnings) == ("code", [])
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import MAX_VALUE_LENGTH
 from stickystats.query.units import MAX_MAGNITUDE, MAX_SCALE
 from stickystats.store.ingest import key_formats, spelling
+from stickystats.store.ingest.array_literals import convert_array_literals
 from stickystats.store.ingest.arrays import (
     ColumnTypeError,
     convert_to_text,
@@ -40,7 +41,8 @@ FLOAT_SCALE = 6  # More decimal places are kept only for small numbers.
 
 _UNKNOWN_VALUE = re.compile(r"(?i)unk(nown)?|missing|0+[-/.]00[-/.]0+( [0:]+)?")
 _SENTINEL_DATES = {(1753, 1, 1), (1800, 1, 1), (1899, 12, 30), (1899, 12, 31), (1900, 1, 1)}
-_CODE_NAME = re.compile(r"code|icd|(^|_)dx|diag|cpt|ndc|zip")
+_CODE_NAME = re.compile(r"(code|icd|(^|_)dx|diag|cpt|ndc|zip)(?!.*id$)")
+_FHIR_REFERENCE = re.compile(r"urn:uuid:|(.*/)?(Patient|Encounter)/\S*\d")
 _TIME_OF_DAY = r"[ T:]+\d\d?[:.]\d\d([:.]\d\d\b.*| ?[AaPp][Mm]|)$"
 
 
@@ -117,7 +119,9 @@ def declare_input_column(name: str, profile: ColumnProfile, options: LoadOptions
         return ColumnDraft("ignored", comment="Its type is not supported.")
     tokens = _find_null_tokens(name, profile.counts, options)
     counts = Counter({text: n for text, n in profile.counts.items() if text and text not in tokens})
-    is_key = identifiers.is_key_column(name, counts)
+    is_key = identifiers.is_key_column(name, counts) or (
+        not profile.is_list and 2 * len(list(filter(_FHIR_REFERENCE.match, counts))) > len(counts)
+    )
     if name.lower() not in map(spelling.fold_name, options.exact_spelling_columns):
         for problem in find_summary_problems(pa.array(list(counts), pa.string()), name):
             if not is_key:  # As a declared value, the label would load its row as a record.
@@ -164,8 +168,11 @@ def _propose_systems(texts: Collection[str]) -> list[str]:
 def _declare_values(
     name: str, counts: Counter[str], profile: ColumnProfile, options: LoadOptions
 ) -> ColumnDraft:
-    is_list = profile.is_list or any(CODE_SEPARATOR in text for text in counts)
-    systems = _propose_systems(counts)
+    texts = convert_array_literals(
+        pa.array(list(counts), pa.string()), CODE_SEPARATOR, ()
+    ).to_pylist()
+    is_list = profile.is_list or any(CODE_SEPARATOR in text for text in texts)
+    systems = _propose_systems(texts)
     if profile.is_list or (is_list and (systems or not any(" " in text for text in counts))):
         return _declare_codes("codes", systems)
     if not counts:
@@ -222,7 +229,9 @@ def _declare_codes(column_type: str, systems: list[str]) -> ColumnDraft:
     if len(systems) == 1:
         return ColumnDraft(column_type, [f'system = "{systems[0]}"'])
     comment = f"Replace the pattern with a system: {' or '.join(systems)}." * bool(systems)
-    return ColumnDraft(column_type, ['pattern = ".+"'], comment=comment)
+    # A pattern that admits a leading bracket would load each array literal as one code.
+    pattern = "[^{[].*" if column_type == "codes" else ".+"
+    return ColumnDraft(column_type, [f'pattern = "{pattern}"'], comment=comment)
 
 
 def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
