@@ -288,3 +288,18 @@ def test_refusal_and_share_follow_a_change_of_the_quota(page, network):
     assert network.call_api("PUT", "/v1/analysts/ada/quota", {"patients": "0.05"}).status == 200
     expect(page.get_by_text("2% of your remaining quota")).to_be_visible()
     expect(get_button(page, "Release")).to_be_enabled()
+
+
+@pytest.mark.parametrize(
+    ("declaration", "expected_text"),
+    [({"system": "loinc"}, "loinc"), ({"pattern": "<b>.+"}, "<b>.+"), ({}, "icd10 or atc")],
+)
+def test_codes_column_shows_its_declaration(page, network, declaration, expected_text):
+    sign_in(page, network.url, network.token)
+    expect(page.locator(".columns")).to_contain_text("codes: .+")
+    script = """async (column) => {
+        const urls = performance.getEntriesByType("resource").map((entry) => entry.name);
+        const module = await import(urls.find((url) => url.includes("request/columns.js")));
+        return module.createColumnsCard({ x: column }).querySelector(".columns .hint").textContent;
+    }"""
+    assert page.evaluate(script, {"type": "codes"} | declaration) == f"codes: {expected_text}"
