@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.client.errors import InvalidRequest, Refused
+from stickystats.query.code_systems import CODE_SYSTEMS
 from stickystats.store.ingest import load
 from tests.support.loading import write_csv
 from tests.support.network import run_command
@@ -58,6 +59,28 @@ def test_spellings_share_one_charge_and_other_text_costs_nothing(start_site, tmp
     assert len(network.get_ledger("site-01")) == 2
 
 
+def test_every_system_refuses_words_and_charges_spellings_once(start_site, tmp_path):
+    columns = "".join(
+        f' }}\ncolumns.{name} = {{ type = "codes", system = "{name}"' for name in CODE_SYSTEMS
+    )
+    network = start_site("", columns)
+    examples = ",".join(system.example for system in CODE_SYSTEMS.values())
+    text = f"id,dx,drugs,{','.join(CODE_SYSTEMS)}\n1,,,{examples}\n"
+    network.publish("site-01", source=write_csv(tmp_path, text))
+    with network.create_client() as client:
+        for name, system in CODE_SYSTEMS.items():
+            code = system.example
+            for text in (code, code.lower(), f"{system.labels[0]}:{code}"):
+                assert count_rows(client, f"{name}, '{text}'") == 1
+            invalid_texts = ["metformin", "insulin*", f"\N{CYRILLIC CAPITAL LETTER IE}{code[1:]}"]
+            if name in ("loinc", "rxnorm", "snomed", "omop"):
+                invalid_texts.append(f"{code}*")
+            for text in invalid_texts:
+                with pytest.raises(InvalidRequest):
+                    count_rows(client, f"{name}, '{text}'")
+    assert len(network.get_ledger("site-01")) == len(CODE_SYSTEMS)
+
+
 def test_extension_declares_stored_codes_without_a_publish(start_site, tmp_path, monkeypatch):
     network = start_site("", "")
     source = write_csv(tmp_path, "id,dx,drugs\n1,E11.9,860975\n2,I10,161\n")
@@ -80,11 +103,14 @@ def test_extension_declares_stored_codes_without_a_publish(start_site, tmp_path,
 
 def test_old_snapshot_without_points_refuses_a_filter_with_one(start_site, tmp_path, monkeypatch):
     network = start_site("", "")
-    publish_unvalidated_rows(network, write_csv(tmp_path, "id,dx,drugs\n1,E119,\n"), monkeypatch)
+    text = "id,dx,drugs\n" + "".join(f"{index},E119,\n" for index in range(300))
+    publish_unvalidated_rows(network, write_csv(tmp_path, text), monkeypatch)
     with network.create_client() as client:
         with pytest.raises(Refused, match="mostly lack the point"):
             count_rows(client, "dx, 'E11.9'")
         assert not network.get_ledger("site-01")
-        assert count_rows(client, "dx, 'E11*'") == 1
-        network.publish("site-01", "s2", write_csv(tmp_path, "id,dx,drugs\n1,E11.9,\n", "2.csv"))
-        assert count_rows(client, "dx, 'E11.9'") == 1
+        assert count_rows(client, "dx, 'E11*'") == 300
+        network.publish(
+            "site-01", "s2", write_csv(tmp_path, text.replace("E119", "E11.9"), "2.csv")
+        )
+        assert count_rows(client, "dx, 'E11.9'") == 300

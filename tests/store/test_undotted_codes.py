@@ -1,21 +1,25 @@
 """A store from before 0.6.0 detects a filter that would miss its ICD codes without a point."""
 
+import numpy as np
 import pytest
 
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan.snapshot import open_store
+from stickystats.store.scan.undotted_codes import sample_threshold
 from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store
 
 SCHEMA = create_schema('type = "codes", pattern = ".+"')
 
 
-def misses_codes(directory, fields, arguments, is_current=False):
+def count_refusals(directory, fields, arguments, is_current=False, key_count=1):
+    directory.mkdir(exist_ok=True)
     source = write_parquet(directory, {"id": range(len(fields)), "x": fields})
     build_store(SCHEMA, [source], directory / "store", LoadOptions(limits_row_codes=is_current))
     histogram = {"kind": "histogram", "by": [{"cases": [f"NOT has_code(x, {arguments})"]}]}
-    return open_store(directory / "store").misses_undotted_codes(
-        create_statistics(SCHEMA, histogram)
+    store, statistics = open_store(directory / "store"), create_statistics(SCHEMA, histogram)
+    return sum(
+        store.misses_undotted_codes(statistics, index.to_bytes(32)) for index in range(key_count)
     )
 
 
@@ -34,13 +38,28 @@ def misses_codes(directory, fields, arguments, is_current=False):
     ],
 )
 def test_most_rows_of_the_filters_system_decide(tmp_path, fields, arguments, expected):
-    assert misses_codes(tmp_path, fields, arguments) == expected
+    assert count_refusals(tmp_path, fields * 300, arguments) == expected
 
 
-def test_one_patient_does_not_decide_in_a_column_without_icd_codes(tmp_path):
-    codes = "|".join(f"E{number}" for number in range(100, 300))
-    assert not misses_codes(tmp_path, [codes] + ["A10BA02"] * 10_000, "'E11.9'")
+@pytest.mark.parametrize(("row_count", "max_difference"), [(0, 0.01), (50, 0.12)])
+def test_one_patient_barely_changes_the_refusal_probability(tmp_path, row_count, max_difference):
+    fields = ["I10"] * 100 + ["E119"] * row_count
+    patient_codes = "|".join(f"E{number}" for number in range(100, 300))
+    absent_count, present_count = (
+        count_refusals(tmp_path / str(len(rows)), rows, "'E11.9'", key_count=2000)
+        for rows in (fields, [*fields, patient_codes])
+    )
+    assert abs(present_count - absent_count) / 2000 < max_difference
+
+
+def test_threshold_is_repeatable_and_has_a_noise_scale_of_10_rows():
+    thresholds, repeated_thresholds = (
+        [sample_threshold(index.to_bytes(32), bytes(32), "x", "icd10") for index in range(2000)]
+        for _ in range(2)
+    )
+    assert thresholds == repeated_thresholds
+    assert np.abs(np.array(thresholds) - 50).mean() == pytest.approx(10, abs=1)
 
 
 def test_store_of_a_later_version_is_not_checked(tmp_path):
-    assert not misses_codes(tmp_path, ["E1165"], "'E11.65'", is_current=True)
+    assert not count_refusals(tmp_path, ["E1165"] * 300, "'E11.65'", is_current=True)

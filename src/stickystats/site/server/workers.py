@@ -141,7 +141,9 @@ class DrawWorkers:
             with self._stores.acquire(first.key) as store:
                 outputs = store.evaluate_batch([job.statistics for job in jobs], first.job.schema)
                 refused = {
-                    job for job in jobs if store.misses_undotted_codes(job.unpaid_statistics)
+                    job
+                    for job in jobs
+                    if store.misses_undotted_codes(job.unpaid_statistics, self._noise_key)
                 }
             for job, true_values in zip(jobs, outputs, strict=True):
                 if job in refused:

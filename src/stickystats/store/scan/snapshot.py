@@ -31,7 +31,11 @@ from stickystats.store.manifest import (
 from stickystats.store.scan import _scan
 from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
-from stickystats.store.scan.undotted_codes import iterate_undotted_systems, misses_codes
+from stickystats.store.scan.undotted_codes import (
+    iterate_undotted_systems,
+    misses_codes,
+    sample_threshold,
+)
 from stickystats.store.source_files import StatSignature, get_stat_signature
 from stickystats.store.verified_file import read_verified_file
 
@@ -81,7 +85,7 @@ class Store:
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
         self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
-        self._undotted_systems: dict[str, list[CodeSystem]] = {}  # By column name.
+        self._undotted_systems: dict[tuple[bytes, str], list[CodeSystem]] = {}
 
     @property
     def is_loaded(self) -> bool:
@@ -131,10 +135,10 @@ class Store:
                     return values
             file = self._map_file(version)
 
-    def misses_undotted_codes(self, statistics: Sequence[Statistic]) -> bool:
+    def misses_undotted_codes(self, statistics: Sequence[Statistic], noise_key: bytes) -> bool:
         """Return whether the store predates 0.6.0 and lacks the point of a statistic's ICD code."""
         return not self.manifest.limits_row_codes and misses_codes(
-            statistics, self._list_undotted_systems
+            statistics, lambda name: self._list_undotted_systems(noise_key, name)
         )
 
     def close(self) -> None:
@@ -142,14 +146,19 @@ class Store:
         with self._lock:
             self._file = None
 
-    def _list_undotted_systems(self, name: str) -> list[CodeSystem]:
-        if name not in self._undotted_systems:
+    def _list_undotted_systems(self, noise_key: bytes, name: str) -> list[CodeSystem]:
+        if (noise_key, name) not in self._undotted_systems:
             file = self._map_file(self._monitor.verify_files())
-            column, row_count = file.layout.codes_columns[name], self.manifest.row_count
+            column = file.layout.codes_columns[name]
             codes = read_vocabulary(file.mapping, column.text_offsets_offset, column.code_count)
-            systems = iterate_undotted_systems(name, codes, row_count, self._count_rows)
-            self._undotted_systems[name] = list(systems)
-        return self._undotted_systems[name]
+            systems = iterate_undotted_systems(
+                name,
+                codes,
+                lambda system: sample_threshold(noise_key, self.fingerprint, name, system),
+                self._count_rows,
+            )
+            self._undotted_systems[noise_key, name] = list(systems)
+        return self._undotted_systems[noise_key, name]
 
     def _count_rows(self, where: HasCode) -> int:
         statistic = Statistic("count", Cost("rho", 1), where)  # A scan does not read the cost.

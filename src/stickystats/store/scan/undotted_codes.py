@@ -3,28 +3,45 @@
 Those versions loaded E119 into a column in which a filter for E11.9 is valid.
 """
 
+import hashlib
 from collections.abc import Callable, Iterator, Sequence
 
+from stickystats.privacy.amounts import Cost, parse_amount
+from stickystats.privacy.noise import sample_noise
 from stickystats.query.code_systems import CODE_SYSTEMS, CodeSystem
 from stickystats.query.predicate import HasCode
 from stickystats.query.sets import build_code_set, contains_code, has_prefix
 from stickystats.query.statistic import Statistic, iterate_references
 
-# The result is observable, so its threshold must not be 0: in a column without ICD codes, one row
-# would then decide it. This share of the rows is a threshold that nobody outside the site knows.
-_THRESHOLD_DIVISOR = 10_000
+# The result is observable, so the threshold has Laplace noise: epsilon 0.1, or a scale of 10 rows.
+_THRESHOLD_COST = Cost("epsilon", parse_amount("0.1"))
+_MEAN_THRESHOLD_ROWS = 50  # A column without ICD codes exceeds the threshold for 0.3% of keys.
+
+
+def sample_threshold(
+    noise_key: bytes, fingerprint: bytes, column_name: str, system_name: str
+) -> int:
+    """The result is equal on every replica and in every request, so it cannot be averaged."""
+    draw_id = hashlib.sha256(f"undotted threshold/{system_name}/{column_name}".encode()).digest()
+    noise = sample_noise(noise_key, draw_id, fingerprint, _THRESHOLD_COST, 1, 1)
+    return _MEAN_THRESHOLD_ROWS + int(noise[0])
 
 
 def iterate_undotted_systems(
-    column_name: str, codes: list[str], row_count: int, count_rows: Callable[[HasCode], int]
+    column_name: str,
+    codes: list[str],
+    get_threshold: Callable[[str], int],
+    count_rows: Callable[[HasCode], int],
 ) -> Iterator[CodeSystem]:
     """Yield each system whose `codes` more rows have without their point than with it."""
     codes = [code for code in codes if not CODE_SYSTEMS["atc"].normalize(code)]  # Such as N02A.
-    for system in (system for system in CODE_SYSTEMS.values() if system.has_point):
+    for system_name, system in CODE_SYSTEMS.items():
+        if not system.has_point:
+            continue
         members = {code for code in codes if "." in (system.normalize(code) or "")}
         dotted = build_code_set(column_name, [code for code in members if "." in code], ())
         undotted = build_code_set(column_name, members.difference(dotted.codes), ())
-        if count_rows(undotted) - count_rows(dotted) > row_count // _THRESHOLD_DIVISOR:
+        if count_rows(undotted) - count_rows(dotted) > get_threshold(system_name):
             yield system
 
 
