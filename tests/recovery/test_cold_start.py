@@ -64,9 +64,9 @@ def test_site_asks_if_the_coordinator_lost_the_same_charges(network, tmp_path, c
     assert request_count(network).status == 200
 
 
-def wait_for_lost_charges(network):
-    command = ("cluster", "status", network.directory / "coordinator")
-    wait_until(lambda: "lacks charges that site-02" in run_command(*command).stdout)
+def wait_for_problem(network, group, text):
+    command = ("cluster", "status", network.directory / group)
+    wait_until(lambda: text in run_command(*command).stdout)
 
 
 @pytest.mark.parametrize("is_report_last", [False, True])
@@ -83,7 +83,10 @@ def test_site_that_the_lost_time_added_to_a_roster_shows_the_rollback(network, i
         processes.start_cluster(network.directory / "site-01")
         wait_until(lambda: request_count(network).status == 200)
     processes.start_cluster(network.directory / "site-02")
-    wait_for_lost_charges(network)
+    if is_report_last:
+        wait_for_problem(network, "site-01", "site account")
+    else:
+        wait_for_problem(network, "coordinator", "closed since the rollback")
     network.start_all()
     assert b"must account for the lost time" in request_count(network).body
 
@@ -125,7 +128,7 @@ def test_site_asks_if_both_sides_lost_the_commit_of_a_pending_release(network):
     ages.publish_rows(network, "site-01", "s2", 11)
     assert request_count(network).status == 200
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 1 and "1 committed releases are not recovered" in result.stdout
+    assert result.returncode == 0 and "returns when its request is sent again" in result.stdout
 
 
 def test_reboot_of_every_machine_needs_no_command(network):
@@ -249,13 +252,13 @@ def test_rolled_back_coordinator_never_replaces_a_newer_backup(network, tmp_path
         with network.create_client() as client:
             client.create_analyst("ada")
         processes.stop_cluster(network.directory / "site-01")
-        processes.stop_cluster(network.directory / "site-02")
+    processes.stop_cluster(network.directory / "site-02")  # Otherwise the repair recovers it.
     create_backup(coordinator, newer_path, PASSPHRASE)
     expected_content = newer_path.read_bytes()
     roll_back_disks()
     processes.start_cluster(coordinator)
     if lost_item == "the release":
-        wait_for_lost_charges(network)
+        wait_for_problem(network, "coordinator", "closed since the rollback")
     with pytest.raises(processes.ClusterError, match=f"earlier backup: it lacks {lost_item}"):
         create_backup(coordinator, newer_path, PASSPHRASE)
     with pytest.raises(processes.ClusterError, match="cannot be compared"):

@@ -95,11 +95,11 @@ def test_recovery_of_a_dropped_pooled_release_stays_within_the_quota(gated_netwo
     def is_drop_active():
         for site in ("site-01", "site-02"):
             approve_all(network.directory / site)
+        options = ("--dataset", network.dataset, "--abandon", "--yes")
+        run_command("network", "roster", network.directory / "coordinator", *options, check=False)
         return not operator.get_dataset(network.dataset).proposed_roster
 
     wait_until(is_drop_active)
-    for site in ("site-01", "site-02"):  # The release cannot be recovered without `LAST_SITE`.
-        run_command("cluster", "reconcile", network.directory / site, "--repair", check=False)
     response = network.request_release([{"kind": "count", "rho": "0.7"}], token=token)
     assert response.status in (200, 409), response.body
     network.start_node(f"{LAST_SITE}-r1")
@@ -133,7 +133,7 @@ def test_restore_keeps_the_quota_charge_of_a_dropped_site(gated_network, tmp_pat
         assert network.request_release([{"kind": "count", "rho": "0.1"}]).status == 200
     repair_command = ("cluster", "reconcile", network.directory, "--repair")
     wait_until(lambda: run_command(*repair_command, check=False).returncode == 0)
-    change_roster(["site-02"], [], ["site-01"])
+    change_roster(["site-02"], [], ["site-01", LAST_SITE])
     with network.create_client() as client:
         token = client.replace_token("ada").token
     response = network.request_release([{"kind": "count", "rho": "0.7"}], token=token)
