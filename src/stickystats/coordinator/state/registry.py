@@ -70,11 +70,12 @@ class Registry:
         return dataset.network_snapshot_id
 
     def check_dataset_is_open(self, dataset_name: str) -> None:
-        if sites := ", ".join(self.list_outdated_sites(dataset_name)):
+        awaited_sites = set(self.list_outdated_sites(dataset_name))
+        if sites := ", ".join(sorted(awaited_sites.intersection(self._state.outdated_sites))):
             detail = f"no current snapshot is known of {sites} since the coordinator's rollback"
             raise Refused("unavailable", f"{detail}; each must connect and serve, or be dropped")
         if not self._state.datasets[dataset_name].is_open:
-            raise Refused("unavailable", "the coordinator is ending the requests of its rollback")
+            raise Refused("unavailable", "the coordinator is recovering what its rollback lost")
 
     def list_outdated_sites(self, dataset_name: str) -> list[str]:
         """Return the members for which the dataset waits after a rollback."""
