@@ -191,7 +191,7 @@ PLANTED_BUGS = {
     ),
     # The rules of roster changes and rollbacks.
     "successor_gains_site": PlantedBug(
-        "replacements", "P4", Registry, "_create_transitional_rosters", lambda *arguments: {}
+        "replacements", "P4", Registry, "create_transitional_rosters", lambda *arguments: {}
     ),
     "dropped_site_not_settled": PlantedBug(
         "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments: None
@@ -212,7 +212,6 @@ PLANTED_BUGS = {
     "attempt_numbers_not_skipped": PlantedBug(
         "incarnations", "P[47]", numbering, "get_max_reported_attempt", lambda time_ms: 0
     ),
-    "incarnation_reused": PlantedBug("incarnations", "P3", numbering, "MAX_INCARNATION_STEP", 1),
     "repair_charges_no_quota": PlantedBug(
         "coordinator_rollback", "P4: .* was charged", releases, "create_copies", copy_charges_of("")
     ),

@@ -15,6 +15,7 @@ from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands
+from stickystats.site.state.ledger import Ledger
 from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
 from tests.simulation.direct import create_prepare
@@ -237,7 +238,7 @@ def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(
 
 def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(monkeypatch):
     """The site logs that leader's prepare and commit just before it notices its rollback."""
-    query, propose, charged_sites = SCALED_QUERIES[0], Participant._propose, set()
+    query, propose, injected_sites = SCALED_QUERIES[0], Participant._propose, set()
     close_attempt, closed_numbers = Model._close_attempt, set()
     stale_attempt = AttemptModel(create_prepare(0, [query]), {}, 0, None, may_cost_no_quota=True)
 
@@ -251,8 +252,8 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
         dataset, name = self.machine.state.datasets.get(DATASET), self.machine.name
         number = max(closed_numbers, default=0)  # The coordinator issued and closed this attempt.
         is_lost = dataset is not None and number > dataset.get_last_attempt()
-        if isinstance(entry, commands.CheckPosition) and is_lost and name not in charged_sites:
-            charged_sites.add(name)
+        if isinstance(entry, commands.CheckPosition) and is_lost and name not in injected_sites:
+            injected_sites.add(name)
             draw_id = get_draw_id(dataset.lineage, "s0", get_statistic_id(query.definition))
             cost = f"{query.get_cost(dataset.unit):f}"
             draws = (commands.RequestedDraw(draw_id, query.definition, cost, (), bytes(8)),)
@@ -262,16 +263,25 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
             propose(self, commands.CommitAttempt(*header))
         propose(self, entry)
 
+    def record_commit(self, dataset, entry, commit=Ledger.commit):
+        """The site can vote no on the injected prepare."""
+        commit(self, dataset, entry)
+        attempt = dataset.attempts.get(entry.attempt)
+        if attempt and (attempt.release_id, attempt.state) == (bytes(32), "committed"):
+            committed_numbers.add(entry.attempt)
+
+    committed_numbers = set()
+    monkeypatch.setattr(Ledger, "commit", record_commit)
     monkeypatch.setattr(Participant, "_propose", propose_after_stale_commit)
     monkeypatch.setattr(Model, "_close_attempt", record_closed_attempt)
     injection_count = 0
     for seed in range(MAX_SEARCHED_SEEDS):
-        charged_sites.clear()
+        injected_sites.clear()
         closed_numbers.clear()
-        assert run_passing_seeds([seed], "rollback")["charge without a release"] == len(
-            charged_sites
-        )
-        if (injection_count := injection_count + len(charged_sites)) == 6:
+        committed_numbers.clear()
+        counters = run_passing_seeds([seed], "rollback")
+        assert counters["charge without a release"] == len(committed_numbers)
+        if (injection_count := injection_count + len(committed_numbers)) == 6:
             break
     assert injection_count == 6
 
