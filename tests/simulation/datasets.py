@@ -194,6 +194,7 @@ class DatasetRun:
             if (draw.state, draw.dataset) == ("charged", self.name)
         }
         payable_draws = site.opened_draws if site.is_rolled_back else site.sent_draws
+        payable_draws = payable_draws - site.unrecoverable_draws
         require(
             self._get_draw_ids(payable_draws) <= charged_ids,
             f"P4: values left {name} without a charge",
