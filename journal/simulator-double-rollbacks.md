@@ -100,3 +100,53 @@ reports as a violation. One that is written in two functions counts once. Those 
 | D7 | The refusal of a pinned snapshot of an earlier roster | `_pins_inactive_roster` |
 
 That is 48 exceptions: 22, 19 and 7.
+
+## Exceptions in the model of the epoch design
+
+| Cause | 0.6.0 | Deleted | Added | Now |
+|---|---|---|---|---|
+| The coordinator's rollback | 22 | C9, C11, C12, C14 to C22 | An abort by an epoch; a kept idempotency key on an earlier roster; a second epoch after a second rollback or override | 13 |
+| A site's rollback | 19 | S15 | | 18 |
+| A drop | 7 | D6 | `roster_changed` | 7 |
+| Both sides' rollback | Not simulated | | A lost setting; a lost document; a lost charge, if no site kept the release or the steward is asked; a refusal that keeps charges | 4 |
+| Total | 48 | 14 | 8 | 42 |
+
+Several of the others are narrower. C3 and C4 end with the site's report to the epoch. C13 needs an earlier decided attempt
+that ended unpublished. S5 to S7 end with the restore, unless the coordinator was rolled back too. S14 needs a logged
+decision, and D2 an operator who abandons the release. Two are wider: S16 now accepts any retryable refusal of an attempt that
+the site may have lost, and S17 also covers a site's override and pending restore.
+
+The old model had a case for each of the repair's entry types. The new one reads which catalogue entries and refusals an entry
+adds, and a rewrite of the repair needed no change in it. Quotas are checked at every charge, without an allowance.
+
+## Bugs in the first version of the epoch design
+
+| Bug | Cause |
+|---|---|
+| The automatic repair omitted releases and charges. | It skipped attempts below the log's last number, which a new leader had already raised above the lost ones. |
+| A lying site could charge any analyst's quota. | After a failed signature check, the payer of a shared draw came from the site's unsigned record. |
+| A published release cost no quota after a site's restore. | The repair copied the draw of an attempt in doubt, without a payer, between its commit and its publication. |
+| A drop waited 30 s for the repair. | A dead site's connection had not closed. |
+| Sites refused requests that fitted, after an epoch. | They kept the reservations of lost attempts until the floor passed them. |
+| The retry of an aborted pooled request got `idempotency_conflict`. | Its key stayed bound to a mechanism that a steward had changed. |
+| An abandoned pooled release cost quota. | The exemption omitted the earlier payer of a shared draw. |
+
+An index step of 256 attempts hid the first bug in most seeds, so 12 of 19 seeds used a step of 1 until that index was deleted.
+A requested repair hid it in all, so the simulator now requests one only after a site's restore. Ignoring the fence was detected
+by none of 60 seeds at first: a late call lowered the site's stored epoch, against which the check compared it. With a check
+that the epoch never falls, and a busier preset, 12 of 40 seeds detect it.
+
+## Speed
+
+A swarm seed of 0.6.0 took 0.34 CPU seconds, so 100,000 take about 18 minutes on 32 cores. The profile is flat: 28% is in
+`consensus/`, 14% in the replay check, and no function has over 4.5% itself. Cryptography takes about 3%.
+
+| Change | CPU seconds per seed, in three concurrent runs of 60 seeds on a busy machine |
+|---|---|
+| None | 0.31, 0.40, 0.40 |
+| Memoized public keys, a larger parser cache, and no restore after an entry without a command | 0.30, 0.31, 0.33 |
+| None, in a second comparison | 0.34, 0.35, 0.37 |
+| conda-forge's build of Python 3.11, which was not adopted | 0.31, 0.31, 0.32 |
+
+The profile attributes about 5% to the first change, so the rest of that difference is noise. A large gain would need fewer
+idle Raft messages or a replay of only some entries. Both would weaken the test.
