@@ -131,15 +131,23 @@ def test_aborted_release_pays_for_a_draw_that_a_lost_release_committed(coordinat
     assert list_quotas(coordinator) == ["0.1", "0"]
 
 
-def test_abandoned_pooled_release_costs_no_quota(log):
-    request = log.requests[log.admit_count({"rho": 1}, "ada", output="pooled").release_id]
-    log.apply_entry(
-        commands.RecordVotes(b"", 1, {}, ((request.release_id, request.attempt, b"x"),))
-    )
+def test_abandoned_pooled_releases_cost_no_quota(log):
+    requests = []
+    for count, analyst in enumerate(ANALYSTS, 1):
+        statistics = [{"kind": "count", "rho": rho} for rho in (1, 2)][:count]
+        outcome = log.admit_count({}, analyst, output="pooled", statistics=statistics)
+        requests.append(log.requests[outcome.release_id])
+    votes = tuple((request.release_id, request.attempt, b"x") for request in requests)
+    log.apply_entry(commands.RecordVotes(b"", 1, {}, votes))
     log.change_roster(SITES[:2])
-    roster_id = log.dataset.proposed_roster_id
-    log.submit_command(commands.AbandonReleases(DATASET, roster_id, (request.release_id,)))
-    log.apply_entry(
-        commands.Refuse(request.release_id, request.attempt, {}, request.withdrawal, SITES[:2])
+    log.submit_command(
+        commands.AbandonReleases(DATASET, log.dataset.proposed_roster_id, tuple(log.requests))
     )
-    assert log.dataset.accounts[SITES[0]].charged and list_quotas(log) == ["0", "0"]
+    assert requests[1].earlier_payers
+    for request in reversed(requests):
+        log.apply_entry(
+            commands.Refuse(request.release_id, request.attempt, {}, request.withdrawal, SITES[:2])
+        )
+        log.apply_entry(commands.SettleAttempts(SITES[2], POSITION, {request.attempt: True}))
+    assert all(log.dataset.accounts[site].charged for site in SITES)
+    assert list_quotas(log) == ["0", "0"]

@@ -527,7 +527,8 @@ class Admission:
         network_id = request.network_snapshot_id
         partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
         if request.dropped_sites and read_mechanism(request.definitions[0]):
-            self.ledger.charge(request, partial_id)  # The operator abandoned it, so no quota pays.
+            request.earlier_payers = ()  # The operator abandoned it, so no quota pays.
+            self.ledger.charge(request, partial_id)
         else:
             self.ledger.charge_with_quota(request, partial_id)
         self._add_to_catalogue(request, None, partial_id)

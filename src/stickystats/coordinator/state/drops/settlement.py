@@ -38,7 +38,7 @@ def add_unsettled_attempt(
         costs,
         request.restrictions,
         payer,
-        request.earlier_payers,
+        () if is_exempt else request.earlier_payers,
     )
     is_void = not request.is_decided and not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
