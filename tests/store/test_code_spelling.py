@@ -132,3 +132,10 @@ def test_wrong_separator_is_refused_after_a_bounded_number_of_checks(tmp_path, m
     with pytest.raises(LoadError, match=r"(?s)several codes.*the rest were not checked"):
         validate_sources(create_schema(ICD_10), [path])
     assert codes.find_code_error.call_count < 5000
+
+
+@pytest.mark.parametrize(("pattern", "code"), [("[0-9A-Z.]+", "e11.9"), ("[0-9a-z.]+", "E11.9")])
+def test_invalid_null_does_not_drop_a_code_in_another_letter_case(tmp_path, pattern, code):
+    declaration = f'type = "codes", pattern = "{pattern}"'
+    with pytest.raises(LoadError, match="letter case"):
+        load_column(tmp_path, declaration, [code], invalid="null")

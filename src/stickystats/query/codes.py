@@ -187,6 +187,8 @@ def _diagnose_text(column: Column, text: str, is_prefix: bool) -> CodeError:
         return error
     mismatch = CodeError(f"does not match the pattern {column.pattern!r}", may_hold_code=False)
     if not list_systems(column):
+        if re.search(r"\d", text) and _is_code_in_any_spelling(column, text):
+            return CodeError(mismatch.kind, "write it in the pattern's letter case")
         return _find_embedded_code_error(column, text) or mismatch
     spelling = find_official_spelling(column, text, is_prefix)
     if spelling and not _fits_pattern(column, apply_ignore_options(column, spelling), is_prefix):
@@ -236,7 +238,8 @@ def _find_embedded_code_error(column: Column, text: str) -> CodeError | None:
 def _is_code_in_any_spelling(column: Column, text: str) -> bool:
     if list_systems(column):
         return find_official_spelling(column, text) is not None
-    return matches_pattern(column, apply_ignore_options(column, text))
+    code = apply_ignore_options(column, text)
+    return any(matches_pattern(column, spelling) for spelling in {code, code.upper(), code.lower()})
 
 
 @lru_cache(maxsize=256)
