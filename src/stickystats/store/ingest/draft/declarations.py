@@ -15,10 +15,11 @@ from decimal import Decimal
 from itertools import accumulate
 from typing import TypeVar
 
-from stickystats.query.code_systems import CODE_SYSTEMS, propose_systems
+from stickystats.query.code_systems import CODE_SYSTEMS
 from stickystats.query.schema import MAX_VALUE_LENGTH
 from stickystats.query.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
 from stickystats.store.ingest import spelling, values
+from stickystats.store.ingest.draft.code_syntax import infer_systems, remove_notation_errors
 from stickystats.store.ingest.spelling import ParseError
 from stickystats.store.ingest.table import MIN_PUBLIC_COUNT
 from stickystats.store.ingest.toml_text import quote_string
@@ -45,9 +46,10 @@ class NoDeclaration(Exception):
 def declare_codes(vocabulary: Collection[str], column_type: str = "codes") -> str:
     """Declare the only system that fits `vocabulary`, or else a pattern, with a comment."""
     fields = [f'type = "{column_type}"'] + [_NULLABLE_FIELD] * (column_type == "code")
-    systems = list(map(quote_string, propose_systems(vocabulary)))
+    systems = list(map(quote_string, infer_systems(vocabulary)))
     if len(systems) == 1:
         return _format_fields([*fields, f"system = {systems[0]}"])
+    vocabulary = remove_notation_errors(vocabulary)
     punctuation = "".join(mark for mark in "._/-" if any(mark in code for code in vocabulary))
     pattern = f"[0-9A-Z{punctuation}]+" + "|[A-Z -]+" * any(" " in code for code in vocabulary)
     declaration = _format_fields([*fields, f'pattern = "{pattern}"', "ignore_case = true"])

@@ -14,7 +14,6 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from stickystats.query.code_systems import propose_systems
 from stickystats.query.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema import MAX_VALUE_LENGTH
 from stickystats.query.units import MAX_MAGNITUDE, MAX_SCALE
@@ -27,7 +26,7 @@ from stickystats.store.ingest.arrays import (
     is_text_type,
 )
 from stickystats.store.ingest.codes import CODE_SEPARATOR
-from stickystats.store.ingest.draft import declarations, identifiers
+from stickystats.store.ingest.draft import code_syntax, declarations, identifiers
 from stickystats.store.ingest.nulls import get_null_tokens
 from stickystats.store.ingest.sql.declarations import MAX_TIMESTAMP
 from stickystats.store.ingest.summary_labels import find_summary_problems
@@ -160,38 +159,45 @@ def _find_null_tokens(name: str, texts: Collection[str], options: LoadOptions) -
     return list(tokens - declarations.find_category_tokens(tokens - passed_tokens, values))
 
 
+def _convert_literals(texts: Collection[str]) -> list[str]:
+    array = convert_array_literals(pa.array(list(texts), pa.string()), CODE_SEPARATOR, ())
+    return list(array.to_pylist())
+
+
+def _split_codes(texts: Collection[str]) -> set[str]:
+    return set(map(str.strip, CODE_SEPARATOR.join(texts).split(CODE_SEPARATOR))) - {""}
+
+
 def _propose_systems(texts: Collection[str]) -> list[str]:
-    codes = {code.strip() for text in texts for code in text.split(CODE_SEPARATOR)} - {""}
-    return propose_systems(codes) if any(map(spelling.has_digit, codes)) else []
+    codes = _split_codes(_convert_literals(texts))
+    return code_syntax.infer_systems(codes) if any(map(spelling.has_digit, codes)) else []
 
 
 def _declare_values(
     name: str, counts: Counter[str], profile: ColumnProfile, options: LoadOptions
 ) -> ColumnDraft:
-    texts = convert_array_literals(
-        pa.array(list(counts), pa.string()), CODE_SEPARATOR, ()
-    ).to_pylist()
-    is_list = profile.is_list or any(CODE_SEPARATOR in text for text in texts)
-    systems = _propose_systems(texts)
+    texts = _convert_literals(counts)
+    # Among the intervals [0,10], (10,20] and (20,30], the first has the syntax of an array.
+    literal_count = len(counts.keys() - texts)
+    is_list = 2 * literal_count > len(counts) or any(CODE_SEPARATOR in text for text in counts)
+    systems = _propose_systems(counts)
     if profile.is_list or (is_list and (systems or not any(" " in text for text in counts))):
-        return _declare_codes("codes", systems)
+        return _declare_codes("codes", systems, texts)
     if not counts:
         return ColumnDraft("text", comment="No row has a value.")
     dates = [text for text in counts if spelling.parse_date(text, options.date_order)]
     numbers = [text for text in counts if spelling.parse_number(text)]
     word_count = len(counts) - max(len(dates), len(numbers))
     # A room such as A101 has the syntax of a code, and so has a weight such as 102.5.
-    is_code = _CODE_NAME.search(name.lower()) or (
-        word_count and any("." in text for text in counts.keys() - numbers)
+    is_code = _CODE_NAME.search(name.lower()) or _propose_systems(
+        [text for text in counts.keys() - numbers if "." in text]
     )
     # As numbers, 0389 would lose its zero, and 250.0 would equal 250.00.
     has_zeros = any(re.match(r"0\d\d", text) for text in numbers)
-    if has_zeros or (systems and is_code and len(dates) < len(counts)):
-        return (
-            _declare_codes("code", systems)
-            if len(systems) == 1 and is_code
-            else ColumnDraft("text")
-        )
+    if systems and is_code and (has_zeros or len(dates) < len(counts)):
+        return _declare_codes("code", systems, texts)
+    if has_zeros:
+        return _declare_padded_numbers(counts)
     # A few words among many numbers stop the load. As text, the numbers would sort wrongly.
     if word_count <= min(3, len(counts) // 10) or (len(dates) >= word_count and not numbers):
         if len(dates) >= len(numbers):
@@ -225,13 +231,19 @@ def _declare_identifier(texts: Collection[str]) -> ColumnDraft:
     return ColumnDraft("identifier", [f"pattern = {quote_string(pattern)}"] if pattern else [])
 
 
-def _declare_codes(column_type: str, systems: list[str]) -> ColumnDraft:
+def _declare_padded_numbers(texts: Collection[str]) -> ColumnDraft:
+    """Declare a fixed width, so that a later export without the leading zeros stops the load."""
+    if pattern := code_syntax.infer_padded_pattern(texts):
+        return ColumnDraft("identifier", [f"pattern = {quote_string(pattern)}"])
+    return ColumnDraft("text")
+
+
+def _declare_codes(column_type: str, systems: list[str], texts: Collection[str]) -> ColumnDraft:
     if len(systems) == 1:
         return ColumnDraft(column_type, [f'system = "{systems[0]}"'])
     comment = f"Replace the pattern with a system: {' or '.join(systems)}." * bool(systems)
-    # A pattern that admits a leading bracket would load each array literal as one code.
-    pattern = "[^{[].*" if column_type == "codes" else ".+"
-    return ColumnDraft(column_type, [f'pattern = "{pattern}"'], comment=comment)
+    pattern = code_syntax.infer_pattern(_split_codes(texts))
+    return ColumnDraft(column_type, [f"pattern = {quote_string(pattern)}"], comment=comment)
 
 
 def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
