@@ -24,8 +24,7 @@ The first fix for arrays caused a wrong count: under the drafted `pattern = ".+"
 pattern now excludes a leading bracket.
 
 The dirty exports were also drafted themselves. Two then gave wrong counts with values that fit the draft: SNOMED codes
-written as `1.58E+07` (97 of 100), and ICD-9 codes without leading zeros (0 of 67). Both remain, and a declared `system`
-refuses both.
+written as `1.58E+07` (97 of 100), and ICD-9 codes without leading zeros (0 of 67). Round 2 fixed both.
 
 ## Decisions
 
@@ -37,3 +36,65 @@ refuses both.
   It is now 50 rows plus keyed Laplace noise of scale 10, which supersedes the choice in code-systems.md. By calculation,
   one patient changes the probability by at most 5 points, a column without ICD refuses for 0.3% of keys, and 100 rows
   without a point are missed for 0.3%. A smaller epsilon would miss larger snapshots.
+
+# Round 2
+
+Another model wrote 30 new probes before reading the implementation, with the same harness. 23 ran through
+`--sql --inputs`, and 7 directly. One uses Eunomia's public condition and ancestor tables. The others have generated rows.
+The columns of eICU, UCI's diabetes data and UK Biobank's `hesin_diag` were checked against public repositories. CPRD,
+SDTM, GDC, CMS RIF, MEDS, BigQuery, DATASUS, pandas, SPSS, R and a stroke table are from memory.
+
+## First score: no value outside its declaration loaded, but the target for clean probes was missed again
+
+| Probes | Right | Refused | Wrong |
+|---|---|---|---|
+| 15 clean | 11 | 4 | 0 |
+| 15 dirty | 0 | 13 | 2 |
+
+The harness first marked one of the 11 as wrong, since it expected the text `18.0` for `18`.
+
+| Probe | Result | Now |
+|---|---|---|
+| DATASUS and SPSS, clean | The draft asks for `--key`, and names the right column. | Unchanged. Right with `--key`. |
+| eICU, clean | The age `> 89` is no integer. | Unchanged. Right if declared `text`. |
+| GDC, clean | The marker `'--` is no integer. | Unchanged. Right if declared null. |
+| NDCs without leading zeros | **45 of 50,** since the drafted `text` accepts them. | Refused: the draft declares a zero-padded column's width. |
+| CPRD's `medcodeid` as `1.1905E+16` | **72 of 75,** since the drafted `integer` accepts it. | Unchanged. R writes the exact 100000 as `1e+05`, so an exponent proves no loss. |
+
+Each clean refusal asks for a fact that the steward has, and takes one option or one line. Adding those two key names and
+that marker to the draft's lists would only fit the probes. Three dirty probes shared an export with a clean refusal.
+They were run again after the steward's edit, and were refused for their own values.
+
+## Drafts of damaged codes
+
+A draft took a system only if 95% of distinct codes fitted it. Otherwise, or if several fitted, it declared `text` or a
+pattern that accepted nearly anything. A simple majority was rejected: NDCs without a leading zero fit SNOMED, and a mixed
+ICD column fits one version, so clean exports would fail. Now texts that are malformed in any system do not count,
+and a drafted pattern has only the punctuation of the other codes. That refuses both of round 1's cases, and `E112 I219`.
+
+A draft of an already damaged export still accepts damage that looks like data. Of both rounds' 30 dirty exports, five
+then give a wrong count: `medcodeid`, NDCs of two widths, the categories `03` and `3`, LOINC's `8480-6` as `Jun-80` among
+three distinct codes, and the date 1860-01-01.
+
+## Round 1's fixes
+
+- The draft took one array literal as proof of a list, so R's intervals `[0,10]` and `(10,20]` became codes. Most values
+  must now be literals.
+- The noisy threshold was reviewed by reading, with no fault found. One added or removed row changes the compared
+  difference by at most 1, and the site's key fixes the noise for the snapshot.
+
+## Differential fuzz against 0.6.0
+
+2,183 generated CSV and Parquet files of up to 5 rows, with random options, were loaded directly by both versions.
+
+| Result | Files |
+|---|---|
+| Equal fingerprints | 1,121 |
+| Both refuse | 888 |
+| Keys of mixed formats, now refused | 55 |
+| Codes without a declaration, now refused | 30 |
+| Codes now accepted: array literals, and texts that a loose pattern admits or `--invalid null` drops | 80 |
+| Dates with U+202F before `PM`, now read | 9 |
+
+No number differed. One difference was a regression: under a pattern alone, `--invalid null` dropped `e11.9`, which
+0.6.0 refused. A code that matches in another letter case stops the load again.
