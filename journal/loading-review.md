@@ -74,10 +74,12 @@ and a drafted pattern has only the punctuation of the other codes. That refuses 
 
 A draft of an already damaged export still accepts damage that looks like data. Of both rounds' 30 dirty exports, five
 then give a wrong count: `medcodeid`, NDCs of two widths, the categories `03` and `3`, LOINC's `8480-6` as `Jun-80` among
-three distinct codes, and the date 1860-01-01.
+three distinct codes, and the date 1860-01-01. A sixth draft omits its damaged date column, and says so.
 
 ## Round 1's fixes
 
+- The rule for `THEN` and `ELSE` refused the correct `if(ward = 'ICU', 'icu', 'er')`, and a command-line test failed.
+  It now covers the results of conditional functions too.
 - The draft took one array literal as proof of a list, so R's intervals `[0,10]` and `(10,20]` became codes. Most values
   must now be literals.
 - The noisy threshold was reviewed by reading, with no fault found. One added or removed row changes the compared

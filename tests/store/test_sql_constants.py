@@ -74,6 +74,23 @@ def test_comparison_requires_the_spelling_of_the_input(tmp_path, condition):
         evaluate_expression(tmp_path, expression, SEX, ["Female"], LOWER_CASE_SEX)
 
 
+@pytest.mark.parametrize(
+    "expression",
+    ["IF(v IN ('Female'), 'female', 'male')", "coalesce(nullif(v, 'Female'), 'female')"],
+)
+def test_conditional_function_can_return_the_spelling_of_the_result(tmp_path, expression):
+    expected = evaluate_expression(tmp_path, "v", SEX, ["Female"], LOWER_CASE_SEX)
+    assert evaluate_expression(tmp_path, expression, SEX, ["Female"], LOWER_CASE_SEX) == expected
+
+
+@pytest.mark.parametrize(
+    "condition", ["'female' = v", "v IN ('Male', 'female')", "v IN ['Male', 'female']"]
+)
+def test_condition_of_a_function_requires_the_spelling_of_the_input(tmp_path, condition):
+    with pytest.raises(LoadError, match=r"t\.v spells it 'Female'"):
+        evaluate_expression(tmp_path, f"if({condition}, v, NULL)", SEX, ["Female"], LOWER_CASE_SEX)
+
+
 def test_other_spelling_of_a_result_value_is_refused(tmp_path):
     with pytest.raises(LoadError, match="the schema's x spells it 'female'"):
         evaluate_expression(tmp_path, "if(v, 'Female', NULL)", BOOLEAN, ["Y"], LOWER_CASE_SEX)

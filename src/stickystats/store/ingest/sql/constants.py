@@ -43,7 +43,7 @@ def find_constant_errors(
     compared_texts = {
         _get_literal_part(constant)
         for constant in constants
-        if constant.previous_token not in ("then", "else", "ilike")
+        if not constant.is_branch and constant.previous_token != "ilike"
     }
     input_categories = set(categories)
     for output in schema.columns:

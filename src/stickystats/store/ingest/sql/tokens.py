@@ -21,6 +21,7 @@ _READER_CALL = re.compile(
 )
 # The two tokens before a date part such as 'day', which is no value of a column.
 _DATE_PART_CONTEXT = re.compile(r"date_?(diff|part|sub|trunc)\(", re.IGNORECASE)
+_CONDITIONAL_FUNCTIONS = ("if", "ifnull", "coalesce")
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class Constant:
     text: str
     line_number: int
     previous_token: str  # In lower case.
+    is_branch: bool  # Whether it starts a result of CASE or of a conditional function.
 
 
 @dataclass
@@ -56,6 +58,7 @@ def load_query(path: Path) -> Query:
     encoded, context = sql.encode(), ["", ""]
     offset = previous_byte_offset = 0
     line_number = 1
+    call_stack = [""]  # The token before each open bracket.
     for byte_offset, token_type in duckdb.tokenize(sql):
         skipped = encoded[previous_byte_offset:byte_offset].decode(errors="ignore")
         offset, previous_byte_offset = offset + len(skipped), byte_offset
@@ -74,7 +77,15 @@ def load_query(path: Path) -> Query:
         elif token_type != duckdb.token_type.string_const:
             query.names.add(text.lower())
         elif not _DATE_PART_CONTEXT.fullmatch("".join(context)):
-            query.constants.append(Constant(text, line_number, context[1].lower()))
+            previous_token = context[1].lower()
+            is_branch = previous_token in ("then", "else") or (
+                previous_token == "," and call_stack[-1] in _CONDITIONAL_FUNCTIONS
+            )
+            query.constants.append(Constant(text, line_number, previous_token, is_branch))
+        if token[0] in ("(", "[", "{"):
+            call_stack.append(context[1].lower())
+        elif token[0] in (")", "]", "}") and len(call_stack) > 1:
+            call_stack.pop()
         context = [context[1], token[0]]
     query.sql += sql[copied_length:]
     return query
