@@ -1,5 +1,6 @@
 """Restores of the coordinator that lose a drop. See journal/bug-lost-drop.md."""
 
+import re
 import threading
 from contextlib import ExitStack
 
@@ -35,23 +36,30 @@ def drop_site(network):
     wait_until(lambda: approve_all(network.directory / SITE) or is_drop_active(network))
 
 
-def test_margin_is_not_charged_again_before_the_repair(network, tmp_path):
-    statistics = [{"kind": "count", "margin": 10}]
+def test_operator_repeats_the_listed_drop_and_no_steward_acts(network, tmp_path):
+    statistics, directory = [{"kind": "count", "margin": 10}], network.directory / "coordinator"
+    with network.create_client() as client:
+        token = client.create_analyst("ada", quota={network.dataset: "1"}).token
+    body = {"dataset": network.dataset, "statistics": statistics}
     with restore_coordinator_on_exit(network, tmp_path):
-        network.kill_node(f"{DROPPED_SITE}-r1")
-        network.request_release(statistics, wait_s=0)
         drop_site(network)
-        expected = network.request_release(statistics)
+        expected = network.call_api("POST", "/v1/releases?wait=60", body, token=token)
         assert expected.status == 200
-        expected_charge = network.get_budget(SITE)["charged"]
-    drop_site(network)
-    response = network.request_release(statistics)
-    assert response.status == 503 and "reconcile --repair" in response.json()["detail"]
-    run_command("cluster", "reconcile", network.directory, "--repair")
-    wait_until(lambda: network.request_release(statistics).status != 503)
-    assert network.request_release(statistics).body == expected.body
-    assert network.get_budget(SITE)["charged"] == expected_charge
-    wait_until(lambda: network.request_release([{"kind": "count", "margin": 40}]).status == 200)
+        expected_account = network.call_api("GET", "/v1/me", token=token).json()
+        expected_budget = network.get_budget(SITE)
+    wait_until(lambda: network.get_release(expected.json()["id"]).body == expected.body)
+    assert "network repair" in run_command("cluster", "status", directory, check=False).stdout
+    output = run_command("network", "repair", directory).stdout
+    [options] = re.findall("`network roster (.*)`", output)
+    run_command("network", "roster", directory, *options.split())
+    assert is_drop_active(network)
+    assert "note:" not in run_command("network", "repair", directory).stdout
+    network.call_api("POST", "/v1/analysts/ada/token/confirm")
+    assert network.call_api("POST", "/v1/releases", body, token=token).body == expected.body
+    assert network.call_api("GET", "/v1/me", token=token).json() == expected_account
+    assert network.get_budget(SITE) == expected_budget
+    assert list(ages.request_new_counts(network)) == [SITE]
+    run_command("cluster", "reconcile", network.directory)
 
 
 def test_margin_needs_no_repair_if_the_restore_lost_no_charge(network, tmp_path):
@@ -86,8 +94,8 @@ def test_repair_reports_a_lost_proposal_that_replaced_another(create_network, tm
         network.start_node(f"{SITE}-r1")
         wait_until(lambda: list_approvals(network.directory / SITE))
         approve_all(network.directory / SITE)
-    result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 1 and "the operator must repeat it" in result.stdout
+    result = run_command("cluster", "reconcile", network.directory, "--repair")
+    assert "--drop site-03" in result.stdout
 
 
 def test_repair_reports_a_drop_whose_activation_no_site_has_recorded(
@@ -113,8 +121,8 @@ def test_repair_reports_a_drop_whose_activation_no_site_has_recorded(
             wait_until(lambda: is_drop_active(network))
             network.kill_node(f"{SITE}-r1")
             is_open.set()
-        result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-        assert result.returncode == 1 and "the operator must repeat it" in result.stdout
+        result = run_command("cluster", "reconcile", network.directory, "--repair")
+        assert f"--drop {DROPPED_SITE}" in result.stdout
         drop_site(network)
         run_command("cluster", "reconcile", network.directory, "--repair")
         assert list(ages.request_new_counts(network)) == [SITE]

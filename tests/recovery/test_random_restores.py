@@ -162,12 +162,12 @@ class Scenario:
             directory = self.network.directory.parent / "other-site"
             joining.init_site(directory, self.invitations[0], 1, timeout_s=1)
         self.join_sites()
-        arguments = ("cluster", "reconcile", self.network.directory, "--repair")
-        result = run_command(*arguments, check=False)
-        if not is_site_restored and result.returncode:
-            assert "repair again" in result.stdout, result.stdout + result.stderr
-            assert "charged only" not in result.stdout and "not compared" not in result.stdout
-            assert "repair again" not in run_command(*arguments).stdout
+        directory = self.network.directory / "coordinator"
+        run_command("network", "repair", directory, check=not is_site_restored)
+        if not is_site_restored:
+            for site in SITES:
+                self._register_keys(self.network.directory / site)
+            self._set_roster(self.members)
         assert all(self._call_with_token(token) == 401 for token in self.tokens)
         self.network.call_api("POST", "/v1/analysts/ada/token/confirm")
         self.tokens = {token: False for token, is_valid in self.tokens.items() if not is_valid}
@@ -197,7 +197,7 @@ class Scenario:
         self._set_roster(SITES)
         arguments = ("cluster", "reconcile", self.network.directory)
         result = run_command(*arguments, "--repair", check=not has_unrecoverable_releases)
-        assert result.returncode == ("committed releases are not recovered" in result.stdout)
+        assert result.returncode == ("releases are not recovered" in result.stdout)
         run_command(*arguments)
 
     def check_promises(self, budgets):

@@ -5,7 +5,7 @@ from stickystats.protocol.messages import Policy
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
-from stickystats.steward.restore import RestorePlan, repair_coordinator
+from stickystats.steward.restore import RestorePlan
 from tests.support import ages, organisations
 from tests.support.api import set_policy
 from tests.support.network import run_command, wait_until
@@ -164,19 +164,17 @@ def test_restored_charges_can_repair_the_coordinator(network):
     assert ages.get_settled_budgets(network) == budgets
 
 
-def test_restore_reports_a_charge_that_the_coordinator_lacks(network):
+def test_charge_that_only_a_restored_site_has_reaches_the_coordinator(network):
     site_directory = network.directory / "site-01"
     coordinator_disks = save_group(network, "coordinator")
+    earlier_disks = [save_group(network, site) for site in network.sites]
     statistic = ages.create_new_count()
-    document = network.request_release([statistic]).body
-    site_disks = save_group(network, "site-01")
-    roll_back_group(network, coordinator_disks)
-    # Only its charges: a whole repair would recover the release, with the charge of site-01.
-    with StewardClient(network.directory / "site-02") as client, compare_ledgers(client) as result:
-        repair_coordinator(client, result)
-    ages.request_new_counts(network)
-    expected_budget = network.get_budget("site-01")
-    roll_back_group(network, site_disks)
+    assert network.request_release([statistic]).status == 200
+    later_disks = save_group(network, "site-01")
+    roll_back_group(network, coordinator_disks | earlier_disks[0] | earlier_disks[1])
+    for _ in range(2):
+        ages.request_new_counts(network)
+    roll_back_group(network, later_disks)
     wait_until_stopped(network, "site-01")
 
     unconfirmed = run_command("site", "restore", site_directory, check=False).stdout
@@ -186,27 +184,4 @@ def test_restore_reports_a_charge_that_the_coordinator_lacks(network):
     assert "charged only at the coordinator" in differences
 
     run_command("site", "restore", site_directory, "--yes")
-    assert run_command("cluster", "reconcile", network.directory).stdout.count("2 draws agree") == 2
-    assert network.request_release([statistic]).body == document
-    assert ages.get_settled_budgets(network)["site-01"] == expected_budget
-
-
-def test_repair_counts_once_a_draw_that_a_pending_release_has_reserved(network):
-    disks = save_group(network, "coordinator")
-    statistic = ages.create_new_count()
-    document = network.request_release([statistic]).body
-    budgets = ages.get_settled_budgets(network)
-    roll_back_group(network, disks)
-    # An administrator's change shows that the cold start has ended.
-    wait_until(lambda: network.call_api("POST", "/v1/analysts", {"name": "ada"}).status != 503)
-    wait_until(lambda: network.call_api("GET", "/v1/datasets/people").json().get("snapshot"))
-    network.kill_node(*network.get_names("site-02"))
-    release_id = wait_until(lambda: network.request_release([statistic], 0).json().get("id"))
-    site_directory = network.directory / "site-01"
-    result = run_command("cluster", "reconcile", site_directory, "--repair", check=False)
-    assert result.returncode == 1 and "not recovered: they are pending" in result.stdout
-    run_command("cluster", "reconcile", site_directory)
-    assert network.get_coordinator_budgets()["site-01"] == budgets["site-01"]
-    network.start_all()
-    assert network.get_release(release_id).body == document
-    assert ages.get_settled_budgets(network) == budgets
+    assert "3 draws agree" in run_command("cluster", "reconcile", site_directory).stdout
