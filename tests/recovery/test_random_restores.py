@@ -257,7 +257,8 @@ class Scenario:
         self._approve_offers()
         for site in (site for site in sites if not self.snapshots[site]):
             self._publish_rows(site)
-        wait_until(lambda: not self.operator.get_dataset(DATASET).proposed_roster)
+        get_dataset = self.operator.get_dataset
+        wait_until(lambda: self._approve_offers() or not get_dataset(DATASET).proposed_roster)
         self.roster_id = self.operator.get_dataset(DATASET).roster
         self.change_max_colluding()
 

@@ -45,7 +45,12 @@ def test_rolled_back_site_stops_until_its_steward_restores_it(network):
 
     unconfirmed = run_command("site", "restore", site_directory, check=False)
     assert unconfirmed.returncode == 1
-    for change in ("for 2 draws", "total from 100000000 to 900000", "('age',)", "snapshot 's2'"):
+    for change in (
+        "for 2 draws",
+        "total from '100000000' to '900000'",
+        "('age',)",
+        "snapshot 's2'",
+    ):
         assert change in unconfirmed.stdout
     assert network.get_budget("site-01") != budgets["site-01"]
 

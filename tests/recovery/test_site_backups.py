@@ -71,7 +71,7 @@ def test_saved_release_is_published_once_the_restored_site_has_its_rows(network)
     ages.publish_rows(network, SITE, "s1", 10)
     assert ages.get_counts(network.get_release(release_id))[SITE] == ("s1", 10)
     budget = ages.get_settled_budgets(network)[SITE]
-    assert (budget["total"], budget["charged"]) == ("100", "100")
+    assert (budget["total"], budget["charged"]) == ("1000", "100")
 
 
 def test_replacing_the_rows_of_earlier_snapshots_keeps_the_current_one(network):
@@ -158,7 +158,7 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
     ages.assert_refused(network.request_release(statistics), "budget_exceeded", [SITE])
     assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout
+    assert result.returncode == 0 and f"note: {SITE} was rolled back too" in result.stdout
 
     # The recovery has finished, so a new column no longer waits for the reporting site.
     network.stop_node("site-02-r1")
@@ -225,4 +225,4 @@ def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(
     if is_restored:
         restore_groups(network, "coordinator")
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 1 and f"{SITE} was rolled back too" in result.stdout
+    assert result.returncode == 0 and f"note: {SITE} was rolled back too" in result.stdout

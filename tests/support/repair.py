@@ -5,7 +5,9 @@ import pytest
 from stickystats.coordinator.state import commands
 from stickystats.privacy.amounts import format_amount
 from tests.simulation.fixtures import DATASET, create_admit_command
+from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import build_admit_command
+from tests.support.rollbacks import RestorableCoordinator
 
 
 def publish_documents(coordinator, queries, dataset=DATASET):
@@ -72,3 +74,11 @@ def commit_without_document(coordinator, action):
         result = action()
         coordinator.settle_messages()
     return result
+
+
+def create_pooled_coordinator():
+    coordinator = RestorableCoordinator("rho")
+    for site in coordinator.sites.values():
+        set_max_colluding(site, 0)
+    coordinator.settle_messages()
+    return coordinator

@@ -5,7 +5,7 @@ a site's state. An answer holds only what the coordinator once had: what it sent
 replied.
 """
 
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -24,7 +24,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.query.limits import MAX_STATISTICS
 
-MAX_PAGE_EVENTS = 512
+MAX_PAGE_EVENTS = 2048
 MAX_PAGE_BYTES = 1 << 20  # A page ends with the event that reaches this size.
 MAX_SEALED_RELEASES = 32
 POLL_INTERVAL_S = 0.05  # Of a command that waits for a repair.
@@ -33,7 +33,7 @@ REPAIR_METHOD = "repair_history"  # An RPC of the coordinator; see `RepairSchedu
 EventKind = Literal["vote", "commit", "abort", "restore"]  # An "abort" follows a commit.
 
 
-class RepairReport(NamedTuple):
+class RepairReport(Message, frozen=True):
     problems: tuple[str, ...]  # Another repair solves each, once its cause is removed.
     notices: tuple[str, ...]  # What no repair recovers.
 
@@ -71,7 +71,6 @@ class NetworkPage(Message, frozen=True):
 
 
 class ListCommits(Message, frozen=True, tag=5):
-    first_attempt: Number  # The site may omit the events of lower attempts.
     start_sequence: Number
 
 

@@ -131,9 +131,6 @@ class Comparison:
     def get_unit(self, dataset: str) -> Unit:
         return self.local.units.get(dataset) or self.remote.offers[dataset].unit
 
-    def find_site_only_draw(self, draw_id: bytes) -> Difference | None:
-        return self._find_draw(draw_id, "site")
-
     def _find_draw(self, draw_id: bytes, source: Source) -> Difference | None:
         query = "SELECT * FROM draws WHERE draw_id = ? AND source = ?"
         row = self._database.execute(query, (draw_id, source)).fetchone()

@@ -9,12 +9,12 @@ from stickystats.protocol.messages import Commit
 from stickystats.site.state.ledger import Ledger
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
-from tests.simulation.test_pooled import set_max_colluding
 from tests.support.repair import (
     admit_count,
     assert_recovered,
     commit_without_document,
     create_analysts,
+    create_pooled_coordinator,
     finish_repair,
     get_quota_charges,
     request_as,
@@ -139,10 +139,7 @@ def test_signed_commit_at_one_site_costs_quota(coordinator):
 
 
 def test_abandoned_pooled_release_costs_no_quota():
-    coordinator = RestorableCoordinator("rho")
-    for site in coordinator.sites.values():
-        set_max_colluding(site, 0)
-    coordinator.settle_messages()
+    coordinator = create_pooled_coordinator()
     with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, "site-c"):
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()

@@ -18,7 +18,14 @@ from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.simulation.test_pooled import set_max_colluding
 from tests.site.test_site_restore import list_audit_records, list_problems, lose_rows
-from tests.support.repair import admit_count, assert_recovered, finish_repair, publish_documents
+from tests.support.repair import (
+    admit_count,
+    assert_recovered,
+    create_pooled_coordinator,
+    finish_repair,
+    publish_documents,
+    request_repair,
+)
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
@@ -151,11 +158,8 @@ def test_recovery_takes_a_missing_analyst_from_another_site(coordinator, site, m
 
 
 def test_steward_can_allow_the_pooled_release_of_an_unpinned_roster():
-    coordinator = RestorableCoordinator("rho")
+    coordinator = create_pooled_coordinator()
     site, roster_id = coordinator.sites["site-a"], coordinator.dataset.roster_id
-    for member in coordinator.sites.values():
-        set_max_colluding(member, 0)
-    coordinator.settle_messages()
     backup = save_site(site)
     with coordinator.roll_back_on_exit():
         release_id = admit_count(coordinator, "pooled")
@@ -196,3 +200,22 @@ def test_restored_charge_has_the_date_of_the_sites_own_clock(coordinator, site, 
     assert list(site.dataset.spending_by_day) == [40]
     [record] = list_audit_records(site, "release")
     assert (record["analyst"], record["purpose"]) == (ADMINISTRATOR, "study 7")
+
+
+@pytest.mark.parametrize("is_site_restored_first", [False, True])
+def test_release_whose_values_and_rows_are_gone_is_no_permanent_problem(
+    coordinator, is_site_restored_first
+):
+    site = coordinator.sites["site-a"]
+    if is_site_restored_first:
+        with lose_values_and_documents(coordinator, site):
+            coordinator.publish_snapshot("site-a", "next", retire_previous=True)
+    else:
+        backup = save_site(site)
+        with coordinator.roll_back_on_exit():
+            publish_documents(coordinator, PROBE_QUERIES[:1])
+            roll_back_site(site, backup)
+        coordinator.publish_snapshot("site-a", "next", retire_previous=True)
+    finish_repair(coordinator)
+    request_repair(coordinator)
+    assert request_repair(coordinator).problems == ()

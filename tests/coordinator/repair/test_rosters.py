@@ -6,13 +6,15 @@ from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.state.archive import Redirect
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.messages import Commit
+from stickystats.protocol.recovery import RepairReport
+from tests.coordinator.test_schemas import create_schema, extend_schema
 from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES
-from tests.simulation.test_pooled import set_max_colluding
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.repair import (
     admit_count,
     assert_recovered,
     commit_without_document,
+    create_pooled_coordinator,
     finish_repair,
     publish_documents,
     request_repair,
@@ -44,7 +46,9 @@ def test_lost_drop_is_listed_until_the_operator_repeats_it(coordinator):
     assert "has lost a roster change" in problem
     coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))  # It needs no new approval.
     assert coordinator.dataset.network_snapshot_id == network_id
-    assert request_repair(coordinator) == ((), ()) and not list_status_problems(coordinator)
+    assert request_repair(coordinator) == RepairReport((), ()) and not list_status_problems(
+        coordinator
+    )
     assert publish_documents(coordinator, [FIRST]) == documents
 
 
@@ -56,8 +60,10 @@ def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdra
         roster_id = coordinator.dataset.proposed_roster_id
         if is_withdrawn:
             coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES))
-    problems, [notice] = request_repair(coordinator, "site-a")
-    assert not problems and "--drop site-c" in notice and not list_status_problems(coordinator)
+    report = request_repair(coordinator, "site-a")
+    [notice] = report.notices
+    assert not report.problems
+    assert "--drop site-c" in notice and not list_status_problems(coordinator)
     assert coordinator.machine.archive.find_roster(roster_id)  # For that site's own restore.
     assert roster_id not in (coordinator.dataset.roster_id, coordinator.dataset.proposed_roster_id)
     publish_documents(coordinator, [FIRST])
@@ -92,10 +98,7 @@ def test_second_restore_activates_no_roster_that_the_first_one_lost(coordinator)
 @pytest.mark.parametrize("output", ["sites", "pooled"])
 @pytest.mark.parametrize("remaining_sites", [SITE_NAMES[:2], SITE_NAMES])
 def test_pending_request_gets_its_lost_document_and_keeps_its_key(output, remaining_sites):
-    coordinator = RestorableCoordinator("rho")
-    for site in coordinator.sites.values():
-        set_max_colluding(site, 0)
-    coordinator.settle_messages()
+    coordinator = create_pooled_coordinator()
     release_id = admit_count(coordinator, output)
     with coordinator.roll_back_on_exit():
         coordinator.settle_messages()
@@ -149,3 +152,33 @@ def test_published_document_replaces_the_redirect_of_a_later_drop(coordinator):
     assert isinstance(coordinator.machine.get_release(release_id), Redirect)
     coordinator.sites["site-c"] = dropped_site
     assert_recovered(coordinator, {release_id: document})
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator, is_restore, is_retired):
+    command = create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1], idempotency_key="key")
+    coordinator.boot_from_disks(coordinator.copy_disks(), silent_site="site-c")
+    release_id = coordinator.submit(command).release_id
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=True):
+        coordinator.settle_messages()
+        expected_document = coordinator.read_document(release_id)
+        coordinator.publish_snapshot("site-a", "next", is_retired)
+    assert_recovered(coordinator, {release_id: expected_document})
+    assert coordinator.apply_command(command).release_id == release_id
+
+
+def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
+    with coordinator.roll_back_on_exit():
+        extend_schema(coordinator, create_schema("ab"))
+        coordinator.approve_offers("site-c")
+        coordinator.publish_snapshot("site-c", "next")
+        with coordinator.withhold_calls(Commit, "site-c"):
+            old_id = admit_count(coordinator, "sites")
+            coordinator.settle_messages()
+            coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+            coordinator.approve_offers()
+        release_id = coordinator.machine.get_release(old_id).release_id
+        assert coordinator.machine.admission.is_inherited(release_id, (2, 3))
+    finish_repair(coordinator)
+    assert coordinator.machine.admission.is_inherited(release_id, (2, 3))

@@ -121,10 +121,9 @@ class HistoryReader:
 
     def _list_commits(self, query: recovery.ListCommits) -> recovery.CommitPage:
         audit, has_lost_time = self._machine.audit, self._machine.state.has_lost_time
-        start_sequence = query.start_sequence or audit.find_start_sequence(query.first_attempt)
         events: list[recovery.AttemptEvent] = []
         size_bytes = 0
-        for index, (sequence, _, encoded) in enumerate(audit.scan(start_sequence)):
+        for index, (sequence, _, encoded) in enumerate(audit.scan(query.start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
                 return recovery.CommitPage(tuple(events), sequence, has_lost_time)
             size_bytes += len(encoded)

@@ -14,9 +14,6 @@ from stickystats.protocol.messages import Decision, Position, encode
 from stickystats.site.state.model import SiteState
 
 AUDIT_PREFIX = b"a"
-# By the last attempt of each range of numbers: a sequence that precedes all of that range's events.
-ATTEMPT_INDEX_PREFIX = b"x"
-ATTEMPT_INDEX_STEP = 256
 HASH_SIZE_BYTES = 32
 UNPUBLISHED_KIND = "unpublished"  # Follows the commit of an attempt that has no document.
 LOST_TIME_KIND = "time_unaccounted"
@@ -62,20 +59,6 @@ class AuditTrail:
         state.sequence += 1
         state.chain_hash = get_chain_hash(state.chain_hash, state.sequence, encoded)
         self._records.put(AUDIT_PREFIX + state.sequence.to_bytes(8), state.chain_hash + encoded)
-        if event.attempt > state.indexed_attempt and state.rules_version >= 2:
-            # The first range also covers the events of earlier versions.
-            start_sequence = state.sequence if state.indexed_attempt else 0
-            datasets = () if start_sequence else state.datasets.values()
-            last_attempt = max([event.attempt, *(item.get_last_attempt() for item in datasets)])
-            state.indexed_attempt = last_attempt + ATTEMPT_INDEX_STEP
-            key = ATTEMPT_INDEX_PREFIX + state.indexed_attempt.to_bytes(8)
-            self._records.put(key, start_sequence.to_bytes(8))
-
-    def find_start_sequence(self, attempt: int) -> int:
-        """Return a sequence before which every event has a lower attempt number than `attempt`."""
-        start = min(attempt, self._state.indexed_attempt).to_bytes(8)
-        _, record = next(iter(self._records.scan(ATTEMPT_INDEX_PREFIX, start)), (b"", b""))
-        return int.from_bytes(record)
 
     def append_steward_event(
         self,

@@ -14,6 +14,7 @@ from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import select_later_dates
 from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.protocol.messages import Decision, EarlierPayer, ReleaseOrigin
+from stickystats.protocol.recovery import CommitRecord
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.pooled import read_mechanism
 from stickystats.query.pricing import get_definition_cost
@@ -32,11 +33,13 @@ def create_copies(
             costs = tuple(get_definition_cost(definition, unit) for definition in definitions)
         except InvalidRequest:
             continue
-        first = min(records.values(), key=lambda item: (not item.decision, item.is_restored))
-        decision = first.decision or Decision(first.analyst)
-        is_confirmed = len(records) > 1 or (network is not None and reader.is_confirmed(lost))
-        is_abandoned = lost.aborted_attempt >= first.attempt and read_mechanism(definitions[0])
-        costs_quota = is_confirmed and not is_abandoned
+        first = _select_record(records.values())
+        decision = find_decision(machine, lost) or Decision("")
+        aborts = [site for site, attempt in lost.aborts if attempt >= first.attempt]
+        # An abandoned pooled release costs no quota. An abort is unsigned, so it needs two sites.
+        if read_mechanism(definitions[0]) and len(records.keys() & aborts) >= min(2, len(records)):
+            decision = Decision("")
+        other_payers = _list_other_payers(machine, reader, lost, records, decision)
         times_ms = {site: record.time_ms for site, record in records.items()}
         time_ms = min(times_ms.values())
         yield CopiedRelease(
@@ -48,20 +51,43 @@ def create_copies(
             create_restrictions({site: record.restricted_ids for site, record in records.items()}),
             ReleaseOrigin(lost.release_id, first.attempt, time_ms, first.analyst, first.purpose),
             select_later_dates(times_ms, time_ms),
-            Decision(
-                decision.payer if costs_quota else "",
-                _list_other_payers(reader, lost, records, decision) if costs_quota else (),
-                decision.inherited_contexts,
-            ),
+            Decision(decision.payer, other_payers, decision.inherited_contexts),
         )
 
 
+def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | None:
+    """Return who pays for `lost`, or `None` if a site can have invented it."""
+    state, records = machine.state, list(lost.records.values())
+    is_unanimous = len(records) > 1 and len(lost.group_records()) == 1
+    if not records or not (lost.is_verified or is_unanimous):
+        return None
+    first = _select_record(records)
+    if first.decision or not state.rollback_id:
+        return first.decision
+    members = machine.archive.get_roster(state.datasets[first.dataset].roster_id).site_names
+    site = min(lost.records)
+    may_be_unsigned = not state.are_lost_commits_signed and site not in state.repaired_sites
+    is_accepted = len(records) > 1 or members == [site] or may_be_unsigned
+    return Decision(first.analyst) if is_accepted else None
+
+
+def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
+    """A restored record of a release from version 0.5.0 or earlier lacks even the analyst."""
+    return min(records, key=lambda record: (not record.decision, record.is_restored))
+
+
 def _list_other_payers(
-    reader: CommitReader, lost: LostRelease, sites: Iterable[str], decision: Decision
+    machine: CoordinatorMachine,
+    reader: CommitReader,
+    lost: LostRelease,
+    sites: Iterable[str],
+    decision: Decision,
 ) -> tuple[EarlierPayer, ...]:
-    groups = defaultdict(list)
-    for site in sites:
-        for drawn_id, earlier_payer in reader.list_earlier_payers(site, lost):
-            if (payer := earlier_payer or decision.get_payer(site, drawn_id)) != decision.payer:
-                groups[payer, drawn_id].append(site)
+    groups, decisions = defaultdict(list), {lost: decision}
+    for site, drawn_id, first in reader.list_first_releases(lost, sites if decision.payer else ()):
+        if first not in decisions:
+            decisions[first] = find_decision(machine, first) or decision
+        payer = decisions[first if site in first.records else lost].get_payer(site, drawn_id)
+        if payer != decision.payer:
+            groups[payer, drawn_id].append(site)
     return tuple(EarlierPayer(*key, tuple(names)) for key, names in groups.items())

@@ -6,7 +6,7 @@ because the payer of a draw is the one that the first commit with that draw name
 
 from array import array
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 
@@ -15,22 +15,23 @@ from msgspec.structs import replace
 from stickystats.coordinator.recovery.repair.run import RepairRun, Task
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import recovery
-from stickystats.protocol.messages import Decision
 from stickystats.protocol.recovery import AttemptEvent, CommitRecord
 from stickystats.query.identity import list_drawn_ids
 
 WINDOW_RELEASE_COUNT = 256
-MAX_OPEN_VOTES = 100_000  # Far more than a site can hold between a vote and its commit.
+MAX_LOST_EVENTS = 1_000_000  # Per site and run. It bounds the leader's memory.
 
 
 @dataclass(slots=True, eq=False)
 class LostRelease:
     release_id: bytes  # Empty for charges that a site's restore added without a release.
     time_ms: int
-    first_site: str | None  # `None` once a second site has listed it.
     unread_count: int = 0  # Of its commits.
     rank: int = 0  # By `time_ms`. It affects only how many records are in memory at once.
-    aborted_attempt: int = -1  # The coordinator ended this one after a site had committed it.
+    aborts: tuple[
+        tuple[str, int], ...
+    ] = ()  # Each site and attempt with an abort after its commit.
+    is_verified: bool = False  # `records` has only those that match `release_id`.
     records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
 
     def group_records(self) -> dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]]:
@@ -61,32 +62,27 @@ class _SiteIndex:
 
 
 class CommitReader:
-    """Covers the attempts from `first_attempt` on."""
-
-    def __init__(self, run: RepairRun, first_attempt: int) -> None:
+    def __init__(self, run: RepairRun) -> None:
         self._run = run
         self._state, self._archive = run.machine.state, run.machine.archive
-        self._first_attempt = first_attempt
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
         self._unsaved_ids: dict[int, bytes] = {}  # Release ids, by attempt.
         # By site, dataset, snapshot and drawn statistic id, until that charge is logged.
-        self._first_payers: dict[tuple[str, str, str, bytes], tuple[LostRelease, str]] = {}
+        self._first_releases: dict[tuple[str, str, str, bytes], LostRelease] = {}
         self.releases: dict[object, LostRelease] = {}  # Those that `read_window` has yet to return.
         self.successor_ids: dict[bytes, bytes] = {}  # By the release id that each superseded.
         self.listed_sites: set[str] = set()
+        self.truncated_sites: set[str] = set()  # The next run continues with their later commits.
         self.sites_with_lost_time: set[str] = set()
 
     def list_commits(self, sites: Iterable[str]) -> Task[None]:
         cursors = {site: 0 for site in sites if site not in self.listed_sites}
         self.listed_sites.update(cursors)
         votes: dict[str, dict[bytes, int]] = defaultdict(dict)  # Sequences, by site and release id.
-        bare_charges = []
+        bare_charges, event_counts = [], dict.fromkeys(cursors, 0)
         while cursors:
-            queries = {
-                site: recovery.ListCommits(self._first_attempt, cursor)
-                for site, cursor in cursors.items()
-            }
+            queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
             pages = yield from self._run.query_sites(queries, recovery.CommitPage)
             # The sites' pages have mostly the same ids, so each is looked up once.
             ids = {event.release_id for page in pages.values() for event in page.events}
@@ -99,7 +95,11 @@ class CommitReader:
                 if page.has_lost_time:
                     self.sites_with_lost_time.add(site)
                 unsettled = self._state.sites[site].unsettled_attempts
-                for event in page.events:
+                events = [
+                    item for item in page.events if item.supersedes or item.release_id in lost_ids
+                ]
+                event_counts[site] += len(events)
+                for event in events:
                     self._record_successor(event, event.release_id in lost_ids)
                     if not event.release_id:
                         bare_charges.append((site, event))
@@ -112,8 +112,12 @@ class CommitReader:
             cursors = {
                 site: page.next_sequence for site, page in pages.items() if page.next_sequence
             }
+            for site in [site for site in cursors if event_counts[site] >= MAX_LOST_EVENTS]:
+                del cursors[site]
+                self.truncated_sites.add(site)
+                self._run.add_problem([site], f"{site} has more lost commits than one repair reads")
         for site, event in bare_charges:  # Last, since a commit can name their payer.
-            release = self.releases[site, event.sequence] = LostRelease(b"", 2**63, site)
+            release = self.releases[site, event.sequence] = LostRelease(b"", 2**63)
             self._indexes[site].add_commit(release, event.sequence, event.sequence)
         self.releases = dict(sorted(self.releases.items(), key=lambda item: item[1].time_ms))
         for rank, release in enumerate(self.releases.values(), 1):
@@ -140,26 +144,21 @@ class CommitReader:
         window = takewhile(lambda item: item[1].rank <= self._max_rank, self.releases.items())
         return [self.releases.pop(key) for key, release in list(window) if not release.unread_count]
 
-    def is_confirmed(self, release: LostRelease) -> bool:
-        """Return whether more than one site's unsigned report shows that `release` was decided."""
-        if release.first_site is None or any(item.decision for item in release.records.values()):
-            return True
-        site, state = release.first_site, self._state
-        roster = self._archive.get_roster(state.datasets[release.records[site].dataset].roster_id)
-        may_lack_signature = state.needs_repair(site) and not state.are_lost_commits_signed
-        return may_lack_signature or roster.site_names == [site]
-
-    def list_earlier_payers(self, site: str, release: LostRelease) -> Iterator[tuple[bytes, str]]:
-        """Yield each drawn statistic id, with the payer in an earlier commit of it, or ""."""
-        for key in _list_draw_keys(site, release.records[site]):
-            first_release, payer = self._first_payers.get(key, (release, ""))
-            yield key[-1], "" if first_release is release else payer
+    def list_first_releases(
+        self, release: LostRelease, sites: Iterable[str]
+    ) -> list[tuple[str, bytes, LostRelease]]:
+        """Return each site and drawn statistic id, with the release that committed it first."""
+        return [
+            (site, key[-1], self._first_releases.get(key, release))
+            for site in sites
+            for key in _list_draw_keys(site, release.records[site])
+        ]
 
     def forget_payers(self, releases: list[LostRelease]) -> None:
         """Call once the charges of `releases` are logged."""
         for site, record in (item for release in releases for item in release.records.items()):
             for key in _list_draw_keys(site, record):
-                self._first_payers.pop(key, None)
+                self._first_releases.pop(key, None)
 
     def _record_successor(self, event: AttemptEvent, is_unsaved: bool) -> None:
         if is_unsaved and event.kind == "vote":
@@ -171,24 +170,22 @@ class CommitReader:
         release_id = event.release_id
         if event.kind == "vote":
             votes[release_id] = event.sequence
-            if len(votes) > MAX_OPEN_VOTES:
-                del votes[next(iter(votes))]
         elif event.kind == "abort":
             if release := self.releases.get(release_id):
-                release.aborted_attempt = max(release.aborted_attempt, event.attempt)
+                release.aborts = tuple((dict(release.aborts) | {site: event.attempt}).items())
         elif (
             vote_sequence := event.sequence if event.kind == "restore" else votes.pop(release_id, 0)
         ):
-            if (release := self.releases.get(release_id)) is None:
-                release = self.releases[release_id] = LostRelease(release_id, event.time_ms, site)
-            elif release.first_site != site:
-                release.first_site = None
+            release = self.releases.setdefault(release_id, LostRelease(release_id, event.time_ms))
             self._indexes[site].add_commit(release, vote_sequence, event.sequence)
 
     def _add_record(self, site: str, release: LostRelease, record: CommitRecord) -> None:
         release.unread_count -= 1
         dataset = self._state.datasets.get(record.dataset)
         is_valid = record.definitions and len(record.restricted_ids) in (0, len(record.definitions))
+        previous = release.records.get(site)
+        if previous and _list_draw_keys(site, previous) != _list_draw_keys(site, record):
+            return
         if not is_valid or dataset is None or site not in dataset.account_offsets:
             return
         is_authentic = self._run.services.signer.is_decision_authentic
@@ -196,11 +193,9 @@ class CommitReader:
             record.attempt, release.release_id, record.decision
         ):
             record = replace(record, decision=None)
-        release.records[site] = record
-        if self.is_confirmed(release):
-            decision = record.decision or Decision(record.analyst)
-            for key in _list_draw_keys(site, record):
-                self._first_payers.setdefault(key, (release, decision.get_payer(site, key[-1])))
+        release.records[site], release.is_verified = record, False
+        for key in _list_draw_keys(site, record):
+            self._first_releases.setdefault(key, release)
 
 
 def _list_draw_keys(site: str, record: CommitRecord) -> list[tuple[str, str, str, bytes]]:

@@ -14,22 +14,9 @@ from stickystats.query.identity import get_statistic_id, hash_fields
 
 
 def start_repair(state: CoordinatorState) -> None:
-    """Record which attempts the lost entries can have ended. Call before `epoch` rises."""
-    requests = state.requests.values()
-    numbers = chain(
-        *((request.attempt, *request.supersedes) for request in requests),
-        *(record.unsettled_attempts for record in state.sites.values()),
-    )
-    first_attempt = min(filter(None, numbers), default=state.last_attempt + 1)
-    if state.rules_version < 2:  # Its earlier rollbacks may not have been repaired.
-        first_attempt, state.are_lost_commits_signed = 0, False
-    elif not any(map(state.needs_repair, state.sites)):
+    """Call before `epoch` rises."""
+    if state.rules_version >= 2 and not any(map(state.needs_repair, state.sites)):
         state.are_lost_commits_signed = True
-    state.first_lost_attempts = {
-        site: state.first_lost_attempts.get(site, 0) if state.needs_repair(site) else first_attempt
-        for site in state.sites
-        if site not in state.awaited_sites
-    }
     state.repaired_sites = []
 
 

@@ -38,6 +38,7 @@ class NetworkFinder:
             if found:
                 sites = (site for site, _ in found.snapshots.items() & snapshots.items())
                 lost.records = {site: records[site] for site in sorted(sites)}
+                lost.is_verified = True
                 return found
         return None
 

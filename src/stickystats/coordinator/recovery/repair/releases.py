@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
-from stickystats.coordinator.recovery.repair.charges import create_copies
+from stickystats.coordinator.recovery.repair.charges import create_copies, find_decision
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.entries import has_uncharged_draws
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
@@ -24,6 +24,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.statistic_codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
+MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
 REPEAT_TIMEOUT_MS = 300_000.0
 
 
@@ -39,10 +40,10 @@ class _Copy:
 
 
 class ReleaseCopier:
-    def __init__(self, run: RepairRun, first_attempt: int) -> None:
+    def __init__(self, run: RepairRun) -> None:
         self._run = run
         self._state, self._archive = run.machine.state, run.machine.archive
-        self._reader = CommitReader(run, first_attempt)
+        self._reader = CommitReader(run)
         self._networks = NetworkFinder(run)
         self._timed_out_sites: set[str] = set()
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
@@ -59,6 +60,10 @@ class ReleaseCopier:
             groups: dict[tuple[bytes, tuple[str, ...]], list[_Copy]] = defaultdict(list)
             window = yield from reader.read_window()
             for lost in window:
+                firsts = (first for *_, first in reader.list_first_releases(lost, lost.records))
+                for first in dict.fromkeys(firsts):
+                    if first is not lost and not first.is_verified:
+                        yield from self._networks.find_network(first)
                 network = yield from self._networks.find_network(lost)
                 roster_id = self._check_document(lost, network)
                 for entry in create_copies(self._run.machine, reader, lost, network):
@@ -69,6 +74,7 @@ class ReleaseCopier:
                         yield from self._add_documents(batch)
                     yield from self._log_batch([copy.entry for copy in batch])
             reader.forget_payers(window)
+        self._run.failed_sites |= reader.truncated_sites
         for old_id, new_id in reader.successor_ids.items():
             if not isinstance(self._archive.get_release(old_id), Saved | Redirect):
                 self._run.add_notice(
@@ -89,7 +95,10 @@ class ReleaseCopier:
                 self.awaited_sites |= state.sites.keys() - reader.listed_sites
             return b""
         missing_sites = network.snapshots.keys() - lost.records.keys()
-        if denying_sites := missing_sites & reader.listed_sites - run.failed_sites:
+        if (
+            denying_sites := missing_sites
+            & reader.listed_sites - run.failed_sites - reader.truncated_sites
+        ):
             if denying_sites <= reader.sites_with_lost_time:
                 run.add_notice(
                     f"{min(denying_sites)} was rolled back too, and lacks commits that other sites "
@@ -104,7 +113,7 @@ class ReleaseCopier:
             cause = f"these sites must be connected and serving: {names}"
         elif (recorded := self._archive.find_network(network.network_id)) is None:
             cause = "the coordinator lacks a snapshot or a schema of theirs"
-        elif not reader.is_confirmed(lost):
+        elif find_decision(run.machine, lost) is None:
             cause = f"the operator must repeat the change to a roster of {min(lost.records)} alone"
         else:
             return recorded.record.roster_id
@@ -120,6 +129,7 @@ class ReleaseCopier:
         run, sites = self._run, list(batch[0].entry.snapshots)
         for site in sites:
             yield from self._repeat_restored_releases(batch, site)
+        assembly_count = 0
         while batch:
             queries = {
                 site: recovery.SealReleases(self._list_commits(batch, site)) for site in sites
@@ -137,13 +147,12 @@ class ReleaseCopier:
             }
             if not failed_sites:
                 replies = [answers[site].sealed for site in sites]
-                return (yield from self._assemble_documents(batch, replies))
-            for site in failed_sites.values():
-                cause = (
-                    f"{site} has lost its values, and needs their snapshot's rows, their roster "
-                    "and a policy that allows them; its `site audit` shows the cause"
-                )
-                run.add_problem(sites, cause, 1)
+                yield from self._assemble_documents(batch, replies)
+                batch = [copy for copy in batch if not copy.entry.document]
+                if batch and (assembly_count := assembly_count + 1) == MAX_ASSEMBLY_COUNT:
+                    return run.add_problem(sites, "a site's reply is invalid", len(batch))
+            for index, site in failed_sites.items():
+                self._report_lost_values(batch[index].entry, site)
             batch = [copy for index, copy in enumerate(batch) if index not in failed_sites]
 
     def _repeat_restored_releases(self, batch: list[_Copy], site: str) -> Task[None]:
@@ -179,8 +188,17 @@ class ReleaseCopier:
         documents = yield from self._run.assemble_documents(jobs, replies)
         for copy, document in zip(batch, documents, strict=True):
             copy.entry = replace(copy.entry, document=document)
-            if not document:
-                self._run.add_problem(copy.entry.snapshots, "a site's reply is invalid", 1)
+
+    def _report_lost_values(self, entry: CopiedRelease, site: str) -> None:
+        run, name = self._run, entry.snapshots[site]
+        view = run.machine.registry.get_view(site, entry.dataset)
+        if view and name in view.snapshots and view.snapshots[name].is_retired:
+            return run.add_notice(f"{site} has lost its values of releases on the retired {name}")
+        cause = (
+            f"{site} has lost its values, and needs their snapshot's rows, their roster "
+            "and a policy that allows them; its `site audit` shows the cause"
+        )
+        run.add_problem(entry.snapshots, cause, 1)
 
     def _log_batch(self, entries: list[CopiedRelease]) -> Task[None]:
         machine = self._run.machine

@@ -61,7 +61,7 @@ class RepairRun:
         self.now_ms = now_ms
         self.output: list[tuple[Peer, bytes]] = []
         self.failed_sites: set[str] = set()  # They get no further query in this run.
-        self.queried_sites: list[str] = []  # Those whose answer is outstanding.
+        self.queried_sites: list[str] = []  # Those for which the run waits now.
 
     def add_problem(self, sites: Iterable[str], cause: str, release_count: int = 0) -> None:
         """Record what another run can solve, once somebody has removed `cause`."""
@@ -87,6 +87,10 @@ class RepairRun:
         if answer.query_id == self._call_id:
             self.services.get_link(site).record_position(answer.position)
             self._answers[site] = answer.body
+
+    def list_awaited_sites(self) -> list[str]:
+        unanswered_sites = [site for site in self.queried_sites if site not in self._answers]
+        return unanswered_sites or self.queried_sites
 
     def add_documents(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         if call_id == self._call_id:
@@ -121,7 +125,7 @@ class RepairRun:
                     message = messages.RecoveryQuery(position, query_id, body)
                     self.output.append((link.peer, encode(message)))
             yield from self.wait_until(lambda: self._answers.keys() >= sites, RESEND_TIMEOUT_MS)
-        answers, self.queried_sites = {}, []
+        answers = {}
         for site in sites:
             try:
                 answers[site] = msgspec.msgpack.decode(self._answers[site], type=answer_type)
@@ -137,8 +141,10 @@ class RepairRun:
 
     def submit_command(self, command: Command, reporting_site: str | None = None) -> Task[None]:
         """A command that only `reporting_site` has caused waits for that site's log credit."""
+        self.queried_sites = []
         if reporting_site is not None:
             link, size_bytes = self.services.get_link(reporting_site), len(encode(command))
+            self.queried_sites = [reporting_site]
             while not link.take_log_credit(size_bytes, self.now_ms):
                 yield
         outcomes: list[Outcome] = []
@@ -152,6 +158,7 @@ class RepairRun:
         self, jobs: list[AssemblyJob], replies: list[bytes]
     ) -> Task[list[bytes]]:
         """Return the stored documents. An empty one has failed."""
+        self.queried_sites = []
         self.services.start_assembly(BatchJob(self._start_call(), jobs, replies))
         while len(self._documents) < len(jobs):
             yield

@@ -3,7 +3,6 @@
 import logging
 import math
 from dataclasses import dataclass
-from itertools import chain
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.recovery.repair.datasets import copy_datasets
@@ -47,6 +46,7 @@ class RepairScheduler:
         self._task: Task[None] | None = None
         self._epoch = self._site_count = 0  # When `_due_sites` was computed.
         self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
+        self._delay_ms = self._checked_ms = 0.0  # See `_find_delaying_sites`.
         self.run: RepairRun | None = None
         self.deadline_ms = math.inf
 
@@ -69,6 +69,9 @@ class RepairScheduler:
         # The answers of a run from an earlier epoch can predate the new fence.
         if self._epoch != self._state.epoch or has_new_site:
             self._reset_run()
+        excluded_sites = self._find_delaying_sites(now_ms)
+        if excluded_sites:
+            self._reset_run()
         for key, request in list(self._requests.items()):
             if now_ms - request.polled_ms >= POLL_TIMEOUT_MS:
                 del self._requests[key]
@@ -79,7 +82,8 @@ class RepairScheduler:
             self._run_count += 1
             run_id = hash_fields("repair", self._nonce, self._run_count.to_bytes(8))
             self.run = RepairRun(self._services, run_id[:RUN_ID_BYTES], now_ms)
-            self._task = self._run_repair(self.run)
+            self._task = self._run_repair(self.run, excluded_sites)
+            self._delay_ms, self._checked_ms = 0.0, now_ms
         if (run := self.run) is None or self._task is None:
             self.deadline_ms = math.inf
             return []
@@ -97,35 +101,58 @@ class RepairScheduler:
         unrepaired_sites = [site for site in state.sites if state.needs_repair(site)]
         self._due_sites = sorted(state.sites.keys() & {*unrepaired_sites, *state.awaited_sites})
 
+    def _find_delaying_sites(self, now_ms: float) -> set[str]:
+        """Return the sites outside every roster, once they have kept a member waiting too long."""
+        if self.run is None or (elapsed_ms := now_ms - self._checked_ms) < TICK_MS:
+            return set()
+        self._checked_ms, get_roster = now_ms, self.run.machine.archive.get_roster
+        ids = (item.proposed_roster_id or item.roster_id for item in self._state.datasets.values())
+        members = {site for roster in map(get_roster, ids) for site in roster.site_names}
+        awaited_sites = self.run.list_awaited_sites()
+        if awaited_sites and members.isdisjoint(awaited_sites):
+            unrepaired = filter(self._state.needs_repair, members)
+            if any(self._is_site_ready(site, now_ms) for site in unrepaired):
+                self._delay_ms += elapsed_ms
+        is_exceeded = self._delay_ms >= CONNECTION_TIMEOUT_MS
+        return self._state.sites.keys() - members if is_exceeded else set()
+
     def _is_site_ready(self, site: str, now_ms: float) -> bool:
         """Return whether the site is fenced, and the log has its latest view."""
         link, record = self._services.get_link(site), self._state.sites[site]
         is_current = link.is_up(now_ms) and link.event_number <= record.event_number
         return is_current and site not in self._state.outdated_sites
 
-    def _run_repair(self, run: RepairRun) -> Task[None]:
+    def _run_repair(self, run: RepairRun, excluded_sites: set[str]) -> Task[None]:
         state, get_roster = self._state, run.machine.archive.get_roster
         joined_sites = [name for name, record in state.sites.items() if record.authority]
         # A document needs all of its sites at once, and they reconnect at nearly the same time.
         expected_sites = {site for site in joined_sites if self._services.get_link(site).replicas}
         for dataset in state.datasets.values():
             expected_sites.update(get_roster(dataset.roster_id).site_names)
+        expected_sites -= excluded_sites
         yield from run.wait_until(
             lambda: all(self._is_site_ready(site, run.now_ms) for site in expected_sites),
             CONNECTION_TIMEOUT_MS,
         )
         requests = [request for request in self._requests.values() if request.report is None]
+        requests = [] if excluded_sites else requests  # The next run has every site again.
         requested_sites = {request.site for request in requests}
         if "" in requested_sites:
             requested_sites = set(joined_sites)
-        ready_sites = [site for site in state.sites if self._is_site_ready(site, run.now_ms)]
+        ready_sites = [
+            site
+            for site in sorted(state.sites.keys() - excluded_sites)
+            if self._is_site_ready(site, run.now_ms)
+            or (
+                site in requested_sites and state.is_site_recovered(site)
+            )  # Its status can be late.
+        ]
         for site in sorted(requested_sites.difference(ready_sites)):
             run.fail_site(site, "must be connected and serving")
         sites = sorted(requested_sites.union(self._due_sites).intersection(ready_sites))
-        first_attempt = min((state.first_lost_attempts.get(site, 0) for site in sites), default=0)
         try:
             yield from copy_datasets(run, sites)
-            copier = ReleaseCopier(run, 0 if requests else first_attempt)
+            copier = ReleaseCopier(run)
             yield from copier.copy_releases(sites, ready_sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
             if not set(finished_sites).isdisjoint(self._due_sites):
@@ -135,9 +162,11 @@ class RepairScheduler:
         except RepairError as error:
             for site in sites:
                 run.fail_site(site, f"is not repaired: {error}")
-        for line in chain(*run.create_report("")):
+        report = run.create_report("")
+        for line in report.problems + report.notices:
             logger.warning("repair incomplete", extra={"reason": line})
         for request in requests:
             request.report = run.create_report(request.site)
+        run.queried_sites = []
         # A failed site can be ready, and would start the next run at once.
         yield from run.wait_until(lambda: not run.failed_sites, RESEND_TIMEOUT_MS)

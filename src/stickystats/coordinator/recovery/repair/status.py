@@ -14,7 +14,7 @@ def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> 
     state = machine.state
     for name, dataset in state.datasets.items() if state.rollback_id else ():
         if sites := machine.registry.list_outdated_sites(name):
-            queried_sites = run.queried_sites if run else []
+            queried_sites = run.list_awaited_sites() if run else []
             yield (
                 f"dataset {name!r} is closed since the rollback, until it is repaired from "
                 f"{describe_sites(sorted({*sites, *queried_sites}))}; each must connect and serve, "
