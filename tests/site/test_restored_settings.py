@@ -146,3 +146,16 @@ def test_changes_by_an_earlier_version_give_the_stricter_value(coordinator, site
     roll_back_site(site, backup)
     restore_site(coordinator, site)
     assert site.dataset.policy == Policy(is_paused=True, statistic_cap="1")
+
+
+def test_coordinator_can_present_a_withdrawn_setting(coordinator, site):
+    """A stated limit: the site has lost its only record of the withdrawal."""
+    backup = save_site(site)
+    withdrawn = update_policy(coordinator, site, pooled_max_colluding=1)
+    views = coordinator.machine.state.sites[site.name].datasets
+    update_policy(coordinator, site, pooled_max_colluding="none")
+    coordinator.machine.state.sites[site.name].datasets = views
+    roll_back_site(site, backup)
+    changes = restore_site(coordinator, site)
+    assert f"{DATASET}: change the policy's pooled_max_colluding from None to 1" in changes
+    assert site.dataset.policy == withdrawn

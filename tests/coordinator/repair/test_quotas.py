@@ -20,6 +20,7 @@ from tests.support.repair import (
     request_as,
 )
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 FIRST, SECOND, THIRD = PROBE_QUERIES[:3]  # Each costs epsilon 0.1.
 
@@ -160,3 +161,17 @@ def test_pending_release_leaves_no_quota_reserved(coordinator):
     assert coordinator.read_document(release_id)
     assert coordinator.read_document(request_as(coordinator, "ada", SECOND))
     assert get_quota_charges(coordinator, "ada") == ["0.2"]
+
+
+def test_repair_leaves_the_quota_of_a_restored_sites_open_attempt_to_its_commit(coordinator):
+    backup = save_site(site := coordinator.sites["site-a"])
+    with coordinator.withhold_calls(Commit, "site-c"):
+        with coordinator.withhold_calls(Commit, site.name):
+            release_id = request_as(coordinator, "ada", FIRST)
+            roll_back_site(site, backup)
+        restore_site(coordinator, site)
+        assert site.dataset.charged and request_repair(coordinator).problems == ()
+        assert coordinator.dataset.accounts[site.name].charged == 0
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]

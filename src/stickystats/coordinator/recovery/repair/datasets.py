@@ -97,7 +97,7 @@ def _describe_roster(roster: Roster, active: Roster) -> str:
         steps.append(f"`network roster --dataset {roster.dataset} {' '.join(options)}`")
     remedy = f"unless it was withdrawn or replaced, the operator repeats {' and '.join(steps)}"
     return (
-        f"roster version {roster.version} of {roster.dataset!r} is approved, but not active; "
+        f"roster version {roster.version} of {roster.dataset!r} is approved, but not active now; "
         + (
             remedy
             if steps

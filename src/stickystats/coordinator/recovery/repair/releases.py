@@ -200,9 +200,19 @@ class ReleaseCopier:
         )
         run.add_problem(entry.snapshots, cause, 1)
 
+    def _is_charge_pending(self, entry: CopiedRelease) -> bool:
+        """Return whether `entry` has no release, and an attempt with a payer can still log it."""
+        if entry.origin.release_id:
+            return False
+        unsettled = self._state.sites[min(entry.snapshots)].unsettled_attempts
+        pending = [self._archive.get_unsettled_attempt(number).definitions for number in unsettled]
+        pending += [item.definitions for item in self._state.requests.values() if item.is_decided]
+        return not all(map(set(entry.definitions).isdisjoint, pending))
+
     def _log_batch(self, entries: list[CopiedRelease]) -> Task[None]:
         machine = self._run.machine
         links = list(map(self._run.services.get_link, entries[0].snapshots))
+        entries = [entry for entry in entries if not self._is_charge_pending(entry)]
         if entries := [
             item for item in entries if item.document or has_uncharged_draws(machine, item)
         ]:

@@ -113,7 +113,7 @@ class RepairRun:
         sites = dict.fromkeys(site for site in queries if site not in self.failed_sites).keys()
         while links := [self.services.get_link(s) for s in sites if s not in self._answers]:
             self.queried_sites = [link.name for link in links]
-            if any(link.replicas and link.is_serving for link in links):
+            if any(map(self._is_connected, links)):
                 connected_ms = self.now_ms
             if self.now_ms >= min(
                 start_ms + QUERY_TIMEOUT_MS, connected_ms + CONNECTION_TIMEOUT_MS
@@ -163,6 +163,11 @@ class RepairRun:
         while len(self._documents) < len(jobs):
             yield
         return [self._documents[index] for index in range(len(jobs))]
+
+    def _is_connected(self, link: Link) -> bool:
+        if self.machine.state.needs_repair(link.name):  # Its next status starts another run.
+            return link.is_up(self.now_ms)
+        return bool(link.replicas) and link.is_serving
 
     def _start_call(self) -> bytes:
         self._call_count += 1
