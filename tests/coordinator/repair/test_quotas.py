@@ -18,6 +18,7 @@ from tests.support.repair import (
     finish_repair,
     get_quota_charges,
     request_as,
+    request_repair,
 )
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import restore_site, roll_back_site, save_site
