@@ -91,6 +91,20 @@ def _may_be_lost(history: History, release_id: str | None) -> bool:
     return bool(is_lost) and release_id not in history.releases
 
 
+def _may_precede_epoch(history: History, call: Call) -> bool:
+    """Once an epoch has started, a lost release gets 503, unless it needs a site that was added."""
+    return any(
+        repair.value
+        or not any(
+            repair.start_s < other.start_s and other.end_s < call.start_s
+            for other in history.calls
+            if other.status == 503 and "rollback" in other.fields.get("detail", "")
+        )
+        for repair in history.get_actions("repair")
+        if repair.start_s <= call.end_s and call.start_s <= repair.end_s
+    )
+
+
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
@@ -98,8 +112,7 @@ def check_other_responses_have_no_values(history: History) -> Iterator[str]:
         is_invalid = call.status == 400 and call.has_syntax_error
         is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
         is_expected |= call.status == 404 and (
-            history.overlaps_action("repair", call.start_s, call.end_s)
-            or _may_be_lost(history, call.release_id)
+            _may_precede_epoch(history, call) or _may_be_lost(history, call.release_id)
         )
         if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"

@@ -60,6 +60,7 @@ class Injector:
         self.network = network
         self.writer = writer
         self.random = random.Random(seed)
+        self.coordinator_rollback_count = 0
         self._free_groups = list(groups)
         self._nodes = [node for group in groups for node in network.get_names(group)]
         self._lock = threading.Lock()
@@ -393,7 +394,8 @@ def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]
         injector.start_group(group)
         operator.repeat_lost_change(saved_members, start_s)
         wait_until(is_repaired, RECOVERY_TIMEOUT_S, "the coordinator is repaired")
-        writer.write_event(Action("repair", NETWORK, "", start_s, writer.get_time_s()))
+        added_sites = ",".join(sorted(set(operator.list_members()) - set(saved_members)))
+        writer.write_event(Action("repair", NETWORK, added_sites, start_s, writer.get_time_s()))
     for directory in disks.values():
         shutil.rmtree(directory)
     yield list(disks)
