@@ -47,7 +47,7 @@ class AttemptModel:
     commit_times_ms: dict = field(default_factory=dict)  # By site: of its first reply.
     in_doubt_sites: set = field(default_factory=set)
     is_decided: bool = False  # Its votes were logged, even if a rollback has lost that entry.
-    is_published: bool = False  # Likewise, itself or through a successor.
+    published_sites: set = field(default_factory=set)  # Of its document or its successor's.
     may_cost_no_quota: bool = False
     is_quota_exempt: bool = False  # It is pooled, and the operator abandoned it.
     is_commit_sent: bool = False
@@ -431,7 +431,9 @@ class Model:
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
         saved_attempts = [item for item in attempts if item.is_unanimous()]
         require(saved_attempts, "P1: a release was recovered that no attempt had saved")
-        attempt = max(saved_attempts, key=lambda item: (item.is_published, len(item.commit_sites)))
+        attempt = max(
+            saved_attempts, key=lambda item: (len(item.published_sites), len(item.commit_sites))
+        )
         for name in attempt.snapshots:
             # A restored site commits each decided attempt whose commit it may have lost.
             is_committed = any(
@@ -454,7 +456,7 @@ class Model:
         )
         self._counters["release published"] += 1
         for item in self._list_chain(attempt):
-            item.is_published = True
+            item.published_sites.update(attempt.snapshots)
         for name in attempt.snapshots:
             self.check_charges(name, draws := attempt.get_draws(name))
             self._counters["draw restricted"] += any(x not in call.definitions for _, x in draws)

@@ -5,15 +5,15 @@ from decimal import Decimal
 NO_PAYER = ""
 
 
-def list_possible_payers(site, draw):
-    """An attempt that ended unpublished may have paid, or left the draw to the next decided one."""
+def list_possible_payers(name, site, draw):
+    """An attempt that ended without the values of `name` may have paid, or else the next one."""
     payers = set()
     for attempt in site.decided_attempts[draw]:
         if not attempt.is_quota_exempt:
             payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:
             payers.add(NO_PAYER)
-        elif attempt.is_published and draw not in site.unrecoverable_draws:
+        elif name in attempt.published_sites and draw not in site.unrecoverable_draws:
             break
     return payers
 
@@ -21,8 +21,8 @@ def list_possible_payers(site, draw):
 def get_quota_bounds(model, analyst):
     """Return the least and the most that `analyst` can have been charged, at the costliest site."""
     lower = upper = Decimal()
-    for site in model.sites.values():
-        payers = {draw: list_possible_payers(site, draw) for draw in site.recorded_draws}
+    for name, site in model.sites.items():
+        payers = {draw: list_possible_payers(name, site, draw) for draw in site.recorded_draws}
         lower = max(lower, site.get_cost(draw for draw in payers if payers[draw] == {analyst}))
         upper = max(upper, site.get_cost(draw for draw in payers if analyst in payers[draw]))
     return lower, upper
