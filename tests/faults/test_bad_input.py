@@ -22,8 +22,9 @@ import pytest
 
 from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
 from stickystats.runtime.config import load_group_config, parse_address
-from stickystats.runtime.net.connection import WIRE_VERSION, Hello, create_tls_context
+from stickystats.runtime.net.connection import Hello, create_tls_context
 from stickystats.runtime.pool import get_core_count
+from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.support.api import build_count, check_problem, create_analyst
 from tests.support.network import start_network, wait_until
 
@@ -362,7 +363,7 @@ def encode_frame(payload):
 
 
 def encode_hello(channel):
-    return encode_frame(msgspec.msgpack.encode(Hello(WIRE_VERSION, channel)))
+    return encode_frame(msgspec.msgpack.encode(Hello(MAX_PROTOCOL_VERSION, channel)))
 
 
 def generate_value(source, depth=3):

@@ -60,7 +60,8 @@ def submit_old_operator_command(client, command):
 
 def list_client_replacements(wire_version: int) -> list[tuple[object, str, object]]:
     return [
-        (connection, "WIRE_VERSION", wire_version),
+        (connection, "MIN_PROTOCOL_VERSION", wire_version),
+        (connection, "MAX_PROTOCOL_VERSION", wire_version),
         (StewardClient, "call_leader", call_old_leader),
         (StewardClient, "submit_command", submit_old_command),
         (OperatorClient, "submit_command", submit_old_operator_command),

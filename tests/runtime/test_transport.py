@@ -375,7 +375,7 @@ async def test_client_without_certificate_receives_nothing(deployment):
     context.check_hostname = False
     for address in (deployment.site_address, deployment.get_address(COORDINATOR.replica)):
         reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
-        hello = msgspec.msgpack.encode(Hello(connection_module.WIRE_VERSION, "rpc"))
+        hello = msgspec.msgpack.encode(Hello(connection_module.MAX_PROTOCOL_VERSION, "rpc"))
         writer.write(struct.pack("<I", len(hello)) + hello)
         (result,) = await asyncio.gather(reader.read(), return_exceptions=True)
         assert result == b"" or isinstance(result, OSError)
@@ -385,11 +385,12 @@ async def test_client_without_certificate_receives_nothing(deployment):
 @pytest.mark.parametrize(
     ("frame", "expected"),
     [
-        (msgspec.msgpack.encode(Hello(2, "peer")), b"wire version 2 is not "),
+        (msgspec.msgpack.encode(Hello(2, "peer")), b"protocol versions 2 to 2 do not overlap"),
+        (msgspec.msgpack.encode(Hello(99, "peer", None, 98)), b"versions 98 to 99 do not overlap"),
         (b"\xc1", b"malformed"),
         (bytes(connection_module.MAX_HELLO_BYTES + 1), b""),
     ],
-    ids=["newer version", "malformed", "too large"],
+    ids=["older version", "newer version", "malformed", "too large"],
 )
 @pytest.mark.usefixtures("site_port_modes")
 @run_in_loop

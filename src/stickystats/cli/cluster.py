@@ -121,6 +121,8 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
             status.name,
             "down (unresponsive)" if status.state == "down" and status.pid else status.state,
             status.address,
+            status.version,
+            status.details.get("protocol_version"),
             str(status.pid or "-"),
             status.details.get("term"),
             status.details.get("commit_index"),
@@ -128,8 +130,18 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
         )
         for status in statuses
     ]
-    header = ("replica", "state", "address", "pid", "term", "commit index", "certified until")
-    print_table(header, rows, text_count=3)
+    header = (
+        "replica",
+        "state",
+        "address",
+        "version",
+        "protocol",
+        "pid",
+        "term",
+        "commit index",
+        "certified until",
+    )
+    print_table(header, rows, text_count=4)
     groups = dict.fromkeys(status.group for status in statuses)
     led_groups = {status.group for status in statuses if status.state == "leader"}
     up_count = sum(status.state != "down" for status in statuses)

@@ -54,7 +54,10 @@ def restart_replicas(
         typer.Option("--allow-downtime", help="Proceed even if a group briefly loses its quorum."),
     ] = False,
 ) -> None:
-    """Restart the replicas one at a time, to load new code, configuration or certificates."""
+    """Restart the replicas one at a time, to load new code, configuration or certificates.
+
+    Replicas on this machine then run the code of this command's Python environment.
+    """
     from stickystats.cluster import restart
 
     restart.restart_replicas(directory, node, allow_downtime, lambda line: print(line, flush=True))

@@ -26,6 +26,9 @@ GAUGES = {
     "is_recovering": "Whether the replica's disk is not trusted yet.",
     "has_leader": "Whether the replica knows a leader.",
     "replica_score_seconds": "The delay if `scored_replica` led, when work was last open.",
+    "build_info": "Always 1. `version` is that of the package that the replica runs.",
+    "protocol_version": "The protocol version that the replica's group has logged.",
+    "max_protocol_version": "The latest protocol version that the replica supports.",
     "term": "The replica's consensus term.",
     "commit_index": "The last log entry known to be committed.",
     "applied_index": "The last log entry applied.",
@@ -43,6 +46,7 @@ GAUGES = {
     "is_paused": "Whether the steward has paused the dataset.",
     "pending_releases": "Accepted releases that are not finished.",
     "catalogue_entries": "Saved releases, and charges recorded without a release.",
+    "site_protocol_version": "The protocol version that the site last reported.",
     "site_is_up": "Whether the coordinator's leader hears from a serving leader of the site.",
     "site_commit_round_trip_seconds": "The smoothed round trip of a commit call to the site.",
 }

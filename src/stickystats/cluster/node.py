@@ -17,7 +17,7 @@ import sys
 import time
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import uvloop
@@ -52,6 +52,11 @@ OVERRIDE_ARGUMENT = "--override-quorum"
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
 logger = logging.getLogger("stickystats.node")
+
+
+class Restart(NamedTuple):
+    overrides_quorum: bool = False
+    executable: str = sys.executable
 
 
 def get_node_command(config_path: Path, overrides_quorum: bool = False) -> list[str]:
@@ -95,19 +100,20 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
     try:
-        next_override = uvloop.run(_run_service(config_path, config, overrides_quorum))
+        restart = uvloop.run(_run_service(config_path, config, overrides_quorum))
     except (DamagedState, RestartRequired) as error:
         logger.error("restarting to recover: %s", error)
         time.sleep(RESTART_DELAY_S)
-        next_override = False
+        restart = Restart()
     except Exception as error:
         is_expected = isinstance(error, ConfigError | UnsupportedFormat)
         logger.critical("replica failed: %s", error, exc_info=not is_expected)
         return 1
-    if next_override is not None:
-        logger.info("restarting", extra={"overrides_quorum": next_override})
+    if restart is not None:
+        logger.info("restarting", extra={"overrides_quorum": restart.overrides_quorum})
         os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.
-        os.execv(sys.executable, get_node_command(config_path, next_override))
+        _, *arguments = get_node_command(config_path, restart.overrides_quorum)
+        os.execv(restart.executable, [restart.executable, *arguments])
     logger.info("stopped")
     return 0
 
@@ -142,29 +148,29 @@ def _acquire_lock(config_path: Path, name: str) -> int:
 
 async def _run_service(
     config_path: Path, config: NodeConfig, overrides_quorum: bool
-) -> bool | None:
-    """Return `None` after a signal, or the next boot's `overrides_quorum` after a restart call."""
+) -> Restart | None:
+    """Return `None` after a signal, or the next boot's options after a restart call."""
     from stickystats.runtime.operations import Lifecycle
 
     loop = asyncio.get_running_loop()
-    next_override: bool | None = None
+    next_restart: Restart | None = None
 
-    def stop_service(override: bool | None) -> None:
-        nonlocal next_override
+    def stop_service(restart: Restart | None) -> None:
+        nonlocal next_restart
         if not task.cancelling():
-            next_override = override
+            next_restart = restart
             task.cancel()
-        elif override is None:
-            next_override = None
+        elif restart is None:
+            next_restart = None
 
-    def request_restart(override: bool) -> None:
+    def request_restart(override: bool, executable: str) -> None:
         check_node_files(load_node_config(config_path))
-        loop.call_later(RESPONSE_DELAY_S, stop_service, override)
+        loop.call_later(RESPONSE_DELAY_S, stop_service, Restart(override, executable))
 
     def restart_after_error(context: dict[str, Any]) -> None:
         if not task.done():  # Otherwise the service failed to start, and reports its own error.
             loop.default_exception_handler(context)
-            stop_service(False)
+            stop_service(Restart())
 
     set_callback_error_handler(restart_after_error)
     service = _create_service(config, Lifecycle(overrides_quorum, request_restart, config_path))
@@ -176,7 +182,7 @@ async def _run_service(
     await asyncio.wait([task])
     if not task.cancelled():
         task.result()
-    return next_override
+    return next_restart
 
 
 def _create_service(config: NodeConfig, lifecycle: "Lifecycle") -> Coroutine[None, None, None]:

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -17,11 +17,16 @@ from stickystats.cluster.status import (
     NodeStatus,
     StatusClient,
     describe_recovery,
+    get_member_pid,
     list_members,
 )
+from stickystats.consensus.errors import describe_unsupported_version
+from stickystats.runtime.interpreter import IMPORT_TIMEOUT_S, request_own_interpreter
 from stickystats.runtime.net.rpc import RpcUnavailable
+from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
 
 REJOIN_TIMEOUT_S = 120.0
+RESTART_TIMEOUT_S = IMPORT_TIMEOUT_S + 5
 
 
 def restart_replicas(
@@ -34,6 +39,7 @@ def restart_replicas(
 
     Each must have its log and its stores before the next stops. With `allows_downtime` a group
     may lose its quorum meanwhile, and a replica need only respond again.
+    Replicas on this machine restart with the caller's interpreter, and the others with their own.
     """
     all_nodes = list_members(directory)
     selected = select_nodes(all_nodes, name, None)
@@ -107,6 +113,10 @@ async def _restart_member(
                 "and start it on its machine, with `cluster down` and `cluster up` or systemctl"
             )
         return f"{node.name}: skipped, it is down"
+    is_local = get_member_pid(node) == previous.pid
+    if is_local and (version := previous.details["protocol_version"]) > MAX_PROTOCOL_VERSION:
+        cause = describe_unsupported_version(version, MAX_PROTOCOL_VERSION)
+        raise ClusterError(f"{node.name} was not restarted: {cause}")
     trusted_count = sum(item.is_trusted and not item.pending_stores for item in statuses.values())
     if not allows_downtime and trusted_count <= len(node.config.peers) // 2:
         causes = "".join(f"{it}; " for it in map(describe_recovery, statuses.values()) if it)
@@ -127,25 +137,33 @@ async def _restart_member(
             and details["applied_index"] >= commit_index
         )
 
-    await _request_restart(client, node, overrides_quorum=False)
-    await wait_for_boot(client, node, previous, is_ready)
+    with request_own_interpreter(node.config_path) if is_local else nullcontext():
+        await _request_restart(client, node, overrides_quorum=False)
+        status = await wait_for_boot(client, node, previous, is_ready)
+    if status.version != PACKAGE_VERSION:
+        return (
+            f"{node.name}: restarted with version {status.version}; for {PACKAGE_VERSION}, "
+            "run this command on its machine"
+        )
     return f"{node.name}: restarted"
 
 
 async def _request_restart(client: StatusClient, node: Node, overrides_quorum: bool) -> None:
     with suppress(RpcUnavailable):  # The connection may close first; the boot id decides.
-        await client.call(node, "restart", msgspec.msgpack.encode(overrides_quorum))
+        await client.call(
+            node, "restart", msgspec.msgpack.encode(overrides_quorum), RESTART_TIMEOUT_S
+        )
 
 
 async def wait_for_boot(
     client: StatusClient, node: Node, previous: NodeStatus, is_ready: Callable[[NodeStatus], bool]
-) -> None:
+) -> NodeStatus:
     deadline_s = time.monotonic() + REJOIN_TIMEOUT_S
     while True:
         (status,) = await client.get_statuses([node])
         is_new_boot = status.details.get("boot_id") not in (None, previous.details.get("boot_id"))
         if is_new_boot and is_ready(status):
-            return
+            return status
         if time.monotonic() > deadline_s:
             cause = status.details.get("error") or describe_recovery(status) or status.state
             raise ClusterError(

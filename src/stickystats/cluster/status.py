@@ -63,6 +63,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     details: dict[str, Any] = {}  # The replica's own report, or the "error" of the call.
     is_trusted: bool = False  # Whether it counts towards a majority.
     pending_stores: tuple[str, ...] = ()  # Those that it has yet to verify or copy.
+    version: str | None = None  # Of the package that it runs; `None` while it is down.
 
     @property
     def is_suspended(self) -> bool:
@@ -301,8 +302,12 @@ class StatusClient:
             self._clients[group] = GroupClient(load_group_config(node.config_path.parents[1]))
         return self._clients[group]
 
-    async def call(self, node: Node, method: str, payload: bytes = b"") -> Any:
-        response = await self._get_client(node).call(node.name, method, payload, STATUS_TIMEOUT_S)
+    async def call(
+        self, node: Node, method: str, payload: bytes = b"", timeout_s: float | None = None
+    ) -> Any:
+        response = await self._get_client(node).call(
+            node.name, method, payload, timeout_s or STATUS_TIMEOUT_S
+        )
         return msgspec.msgpack.decode(response)
 
     async def _get_status(self, node: Node) -> NodeStatus:
@@ -324,6 +329,7 @@ class StatusClient:
             data_directory=str(config.data_directory),
             address=config.peers[config.name],
             config_file=str(node.config_path),
+            version=details.pop("version", None),
             details=details,
             is_trusted=state in ("leader", "follower"),
         )

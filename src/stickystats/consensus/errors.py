@@ -21,6 +21,13 @@ class UnrecoverableState(Exception):
     """The local state is damaged and the group has no other replica to copy it from."""
 
 
+def describe_unsupported_version(group_version: int, max_version: int) -> str:
+    return (
+        f"the group uses protocol version {group_version}, but this release supports versions up "
+        f"to {max_version}; upgrade stickystats"
+    )
+
+
 def check_format_version(subject: str, version: int, supported_version: int) -> None:
     if not 1 <= version <= supported_version:
         raise UnsupportedFormat(

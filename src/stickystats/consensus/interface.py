@@ -40,6 +40,10 @@ class Group(Protocol):
     def term(self) -> int: ...
 
     @property
+    def protocol_version(self) -> int:
+        """The latest that the group has logged. Entries and messages must be valid in it."""
+
+    @property
     def leader_name(self) -> str | None: ...
 
     @property

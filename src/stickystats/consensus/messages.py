@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickystats.consensus.errors import check_format_version
+from stickystats.versions import BASE_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION
 
-WIRE_VERSION = 1
+HEADER_BYTES = 2  # See `version_negotiation`. The header is the same in every protocol version.
 
 
 class Compact(msgspec.Struct, array_like=True, gc=False):
@@ -21,10 +21,10 @@ class Boot(Compact):
 
 
 class Entry(Compact):
-    """An application command, or the boot that becomes trusted when the entry commits."""
+    """An application command, a boot that becomes trusted, or the group's next protocol version."""
 
     term: int
-    payload: bytes | Boot
+    payload: bytes | Boot | int
 
 
 class Row(Compact):
@@ -45,6 +45,7 @@ class Checkpoint(Compact):
     term_starts: list[tuple[int, int]]  # (index of the term's first entry, term), oldest first
     # Not replicated: see `provenance`. Versions up to 0.6.0 recorded none, so any peer may be one.
     origin_names: frozenset[str] = frozenset()
+    protocol_version: int = BASE_PROTOCOL_VERSION
 
 
 class BaseMessage(Compact):
@@ -211,17 +212,18 @@ Message = (
     | Digest
 )
 
-_VERSION_PREFIX = bytes([WIRE_VERSION])
 _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
-def encode_message(message: Message) -> bytes:
-    return _VERSION_PREFIX + _encoder.encode(message)
+def encode_message(
+    message: Message,
+    group_version: int = BASE_PROTOCOL_VERSION,
+    max_version: int = MAX_PROTOCOL_VERSION,
+) -> bytes:
+    return b"%c%c%b" % (group_version, max_version, _encoder.encode(message))
 
 
 def decode_message(payload: bytes) -> Message:
-    """Raise `UnsupportedFormat` for another version, `msgspec.DecodeError` for malformed bytes."""
-    if payload and payload[0] != WIRE_VERSION:
-        check_format_version("consensus message", payload[0], WIRE_VERSION)
-    return _decoder.decode(memoryview(payload)[1:])
+    """Raise `msgspec.DecodeError` for malformed bytes, or for an unknown message or field."""
+    return _decoder.decode(memoryview(payload)[HEADER_BYTES:])

@@ -16,10 +16,10 @@ import msgspec
 from stickystats.consensus.checkpoints import Checkpoints
 from stickystats.consensus.comparison import Comparison
 from stickystats.consensus.disk import Disk, DiskJob, SegmentWrite
-from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.consensus.interface import Application, Group, Peer, Records
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import (
+    HEADER_BYTES,
     ApplicationMessage,
     Boot,
     Chunk,
@@ -44,6 +44,7 @@ from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.segments import Batch
 from stickystats.consensus.selection import Selection
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.version_negotiation import VersionNegotiation
 from stickystats.consensus.witness import encode_witness
 
 logger = logging.getLogger(__name__)
@@ -95,7 +96,8 @@ class Replica(Generic[A]):
         self._nonce_index: int | None = None
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
-        self.machine = Machine(self.application, self._overlay)
+        self.machine = Machine(self.application, self._overlay, settings.max_protocol_version)
+        self.versions = VersionNegotiation(self.raft, self.machine)
         self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
             self.application.restore(None)
@@ -116,6 +118,10 @@ class Replica(Generic[A]):
     @property
     def term(self) -> int:
         return self.raft.term
+
+    @property
+    def protocol_version(self) -> int:
+        return self.machine.protocol_version
 
     @property
     def leader_name(self) -> str | None:
@@ -179,6 +185,8 @@ class Replica(Generic[A]):
 
     def set_connected(self, name: str, is_connected: bool) -> None:
         self.raft.set_connected(name, is_connected)
+        if not is_connected:
+            self.versions.remove_peer(name)
         self.comparison.request_round()
 
     def set_peer_connected(self, peer: Peer, is_connected: bool) -> None:
@@ -198,9 +206,13 @@ class Replica(Generic[A]):
         if sender not in self.raft.peer_names:
             logger.warning("dropping a consensus message from unknown replica %r", sender)
             return
+        if len(payload) >= HEADER_BYTES and not self.versions.accept_header(
+            sender, payload[0], payload[1]
+        ):
+            return
         try:
             message = decode_message(payload)
-        except (msgspec.DecodeError, UnicodeDecodeError, UnsupportedFormat) as error:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             logger.warning("dropping a consensus message from %s: %s", sender, error)
             return
         self.selection.probes.record_contact(sender)
@@ -257,6 +269,8 @@ class Replica(Generic[A]):
         peer_messages = self.application.flush()
         if not reads.is_idle or (raft.leader and raft.leader.reads):
             reads.exchange_messages()
+        if self._leadership_term is not None:
+            self.versions.propose_version()
         raft.send_messages()
         paths = self.selection.paths
         if peer_messages:
@@ -270,7 +284,9 @@ class Replica(Generic[A]):
             output.log_write = self._plan_log_write(batch)
         output.job = self.checkpoints.take_job()
         for name, message in raft.outbox:
-            payload = encode_message(message)
+            payload = encode_message(
+                message, machine.protocol_version, raft.settings.max_protocol_version
+            )
             self.selection.probes.record_sent_bytes(name, len(payload))
             output.replica_messages.append((name, payload))
         raft.outbox.clear()

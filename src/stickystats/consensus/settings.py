@@ -2,11 +2,14 @@
 
 from dataclasses import dataclass
 
+from stickystats.versions import MAX_PROTOCOL_VERSION
+
 MIB = 1 << 20
 
 
 @dataclass(frozen=True, slots=True)
 class Settings:
+    max_protocol_version: int = MAX_PROTOCOL_VERSION  # See `version_negotiation`.
     heartbeat_interval_ms: float = 200
     # A follower campaigns after 1 to 1.25 times this much silence from the leader.
     election_timeout_ms: float = 850

@@ -15,6 +15,7 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
 from stickystats.query.identity import hash_fields
 from stickystats.query.limits import MAX_STATISTICS
+from stickystats.versions import BASE_PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +57,7 @@ ABORTED = "aborted"
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Base of all wire types. Fields are positional, so new ones go last, with a default."""
+    """Base of all wire types. Fields are positional, and fixed once a type is released."""
 
 
 class Refusal(Message, frozen=True):
@@ -340,6 +341,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     replaced_position: LogPosition | None = None
     # Set until the site has reported after a cold start or a rollback.
     open_attempts: tuple[Number, ...] | None = None
+    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
 
 
 class Reply(Message, frozen=True, tag=1):
@@ -379,6 +381,8 @@ class Status(Message, frozen=True, tag=2):
     log_position: LogPosition | None = None  # The latest in the site's log.
     # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
     commit_proofs: dict[Number, Decision] | None = None
+    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
+    package_version: Name = ""  # Of the site's leader. For display only.
 
 
 # With "recovery", the cursor is the id of a request for a repair, which the query polls.

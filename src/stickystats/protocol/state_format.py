@@ -7,6 +7,8 @@ from typing import TypeVar
 
 import msgspec
 
+from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT, remove_obsolete_fields
+
 State = TypeVar("State")
 
 STATE_FORMAT = 3  # Also versions the records that are stored with the state.
@@ -22,4 +24,6 @@ def decode_state(encoded: bytes, state_type: type[State]) -> State:
             f"the stored state has format {encoded[0]}, but this version of stickystats reads "
             f"formats up to {STATE_FORMAT}; upgrade stickystats"
         )
+    if encoded[0] <= LAST_LEGACY_STATE_FORMAT:
+        return msgspec.json.decode(remove_obsolete_fields(encoded[1:], state_type), type=state_type)
     return msgspec.json.decode(memoryview(encoded)[1:], type=state_type)

@@ -14,7 +14,12 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from stickystats.consensus.disk import DiskJob, get_first_revision
-from stickystats.consensus.errors import DamagedState, DivergedState, RestartRequired
+from stickystats.consensus.errors import (
+    DamagedState,
+    DivergedState,
+    RestartRequired,
+    describe_unsupported_version,
+)
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
@@ -37,6 +42,7 @@ from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.tasks import TaskOwner
 from stickystats.runtime.watchdog import BUSY_METHOD, Watchdog
 from stickystats.store.presence import is_present
+from stickystats.versions import PACKAGE_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -181,6 +187,9 @@ class Host(Generic[A]):
         replica, raft = self._replica, self._replica.raft
         return {
             "state": replica.get_state(),
+            "version": PACKAGE_VERSION,
+            "protocol_version": replica.protocol_version,
+            "max_protocol_version": raft.settings.max_protocol_version,
             "term": raft.term,
             "leader": raft.leader_name,
             "last_index": raft.log.last_index,
@@ -211,6 +220,9 @@ class Host(Generic[A]):
                 "its group's states differ and no majority agrees, so it neither answers nor "
                 "leads; start every replica, or see `cluster resync`"
             )
+        if versions := self._replica.versions.unsupported_versions.values():
+            max_version = self._replica.raft.settings.max_protocol_version
+            yield describe_unsupported_version(max(versions), max_version)
         if self._replica.is_disk_stalled():
             yield "a write to its data directory does not finish; check that disk"
 

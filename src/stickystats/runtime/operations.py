@@ -21,6 +21,7 @@ from stickystats.runtime.backup_directory import delete_abandoned_backup
 from stickystats.runtime.commitments import CommitmentServer
 from stickystats.runtime.config import NodeConfig, load_node_config, write_config
 from stickystats.runtime.host import Host
+from stickystats.runtime.interpreter import take_next_interpreter
 from stickystats.runtime.net.certificates import find_oldest_issuer, get_expiry, list_fingerprints
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
@@ -53,10 +54,13 @@ class Health(Protocol):
 
 @dataclass(frozen=True)
 class Lifecycle:
-    """How the process was started. `request_restart` takes the next boot's `overrides_quorum`."""
+    """How the process was started.
+
+    `request_restart` takes the next boot's `overrides_quorum` and Python interpreter.
+    """
 
     overrides_quorum: bool
-    request_restart: Callable[[bool], None]
+    request_restart: Callable[[bool, str], None]
     config_path: Path
 
 
@@ -153,6 +157,8 @@ class OperationsServer:
             Sample("is_recovering", status["state"] == "recovering"),
             Sample("has_leader", status["leader"] is not None),
             *(Sample(name, status[name]) for name in ("term", "commit_index", "applied_index")),
+            Sample("build_info", 1, {"version": status["version"]}),
+            *(Sample(name, status[name]) for name in ("protocol_version", "max_protocol_version")),
             Sample("elections_total", status["election_count"]),
             Sample("state_transfers_total", status["state_transfer_count"]),
             Sample("start_time_seconds", self._start_time_s),
@@ -200,7 +206,9 @@ class OperationsServer:
         """`payload` is the MessagePack boolean `overrides_quorum`."""
         try:
             self.check_files()
-            self._lifecycle.request_restart(msgspec.msgpack.decode(payload, type=bool))
+            overrides_quorum = msgspec.msgpack.decode(payload, type=bool)
+            executable = await asyncio.to_thread(take_next_interpreter, self._lifecycle.config_path)
+            self._lifecycle.request_restart(overrides_quorum, executable)
         except (ValueError, OSError) as error:
             raise RpcError(f"{self._config.name} was not restarted: {error}") from error
         return await self._get_status(b"")

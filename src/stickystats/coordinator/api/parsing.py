@@ -134,6 +134,7 @@ class BodyParser:
             source=canonical.source if needs_source else b"",
             source_digest=request.source_digest,
             has_margin=canonical.has_margin,
+            protocol_version=canonical.protocol_version,
             inherited_release_count=inherited_release_count,
             site_event_count=site_event_count if parsed.is_pooled else None,
         )

@@ -29,6 +29,7 @@ from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.drops import settlement
+from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
 from stickystats.coordinator.state.revocations import select_lost_ids
 from stickystats.protocol import messages
@@ -361,8 +362,19 @@ class Coordinator:
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
+        self._record_versions(link, status)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
+
+    def _record_versions(self, link: Link, status: messages.Status) -> None:
+        versions = {
+            link.name: status.protocol_version,
+            messages.COORDINATOR_GROUP: self._group.protocol_version,
+        }
+        for group, version in versions.items():
+            is_changed = version != get_group_version(self.machine.state, group)
+            if is_changed and link.take_log_credit(0, self._now_ms):
+                self._propose(commands.RecordGroupVersion(group, version))
 
     def _record_event(self, link: Link, status: messages.Status, size_bytes: int) -> None:
         event, logged_number = status.event, self.machine.state.sites[link.name].event_number
@@ -453,6 +465,7 @@ class Coordinator:
                     log_position=self._site_checks.get_signed_position(),
                     replaced_position=self._site_checks.get_replaced_position(link),
                     open_attempts=None if is_checked else get_sparse_floor().open_numbers,
+                    protocol_version=self._group.protocol_version,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))

@@ -26,6 +26,7 @@ from stickystats.query.request import (
 from stickystats.query.schema import decode_cached_schema
 from stickystats.query.statistic import get_columns
 from stickystats.runtime.memory import pause_garbage_collection
+from stickystats.versions import get_required_version
 
 # These limits keep the work on a front end's event loop under about 10 ms.
 MAX_INLINE_BODY_BYTES = 32 << 10
@@ -47,6 +48,7 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     columns: tuple[str, ...]
     source: bytes  # A body with only the fields that the definitions depend on.
     has_margin: bool
+    protocol_version: int  # The earliest that has every feature of the request.
     # Why a code pattern can match nobody. Such a request may only repeat an admitted release.
     spelling_error: str = ""
     # Which expression is too long. Such a request may only repeat a saved release.
@@ -124,5 +126,6 @@ def _define_request(
         tuple(sorted(set().union(*map(get_columns, statistics)))),
         _encode_source(replace(request, snapshot=None, purpose="")),
         _count_margins(request) > 0,
+        get_required_version([statistic.kind for statistic in statistics]),
         spelling_error,
     )

@@ -14,6 +14,7 @@ from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples
@@ -119,6 +120,7 @@ class CoordinatorHealth:
         yield Sample("site_call_resends_total", caller.resend_count)
         for site in state.sites:
             link, labels = coordinator.get_link(site), {"site": site}
+            yield Sample("site_protocol_version", get_group_version(state, site), labels)
             yield Sample("site_is_up", link.is_up(get_monotonic_ms()), labels)
             # Of commits only. A prepare includes a scan, whose duration depends on the records.
             yield Sample("site_commit_round_trip_seconds", link.round_trip_ms / 1000, labels)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import sys
 from collections.abc import Coroutine, Sequence
 from contextlib import closing
 from functools import partial
@@ -168,7 +169,7 @@ class CoordinatorService:
             self._pool.stop_idle_workers()
             if not self._fork_server.is_running():
                 logger.error("the fork server died or hangs; only a restart can replace it")
-                return self._lifecycle.request_restart(False)
+                return self._lifecycle.request_restart(False, sys.executable)
 
 
 async def run_coordinator(

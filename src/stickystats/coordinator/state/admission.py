@@ -27,6 +27,7 @@ from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.drops.settlement import record_void_attempts
 from stickystats.coordinator.state.drops.supersession import Supersession
 from stickystats.coordinator.state.earlier import add_earlier_release, index_release
+from stickystats.coordinator.state.group_versions import check_group_versions
 from stickystats.coordinator.state.idempotency import (
     check_idempotency_key,
     release_retried_key,
@@ -54,6 +55,7 @@ from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.protocol.messages import Refusal, ReleaseOrigin, Restriction
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields, list_drawn_ids
 from stickystats.query.pooled import read_mechanism
+from stickystats.versions import BASE_PROTOCOL_VERSION
 
 # The API canonicalises the request again, under the schema of the current snapshot.
 STALE_SCHEMA = "stale_schema"
@@ -300,6 +302,15 @@ class Admission:
                 if sweep.is_finished:
                     dataset.retry_sweep = None
 
+    def check_versions(self, command: Admit, network_id: bytes) -> None:
+        """Raise `Refused` if `command` is a new release for which a group must upgrade."""
+        if command.protocol_version == BASE_PROTOCOL_VERSION:
+            return
+        statistic_ids = list(map(get_statistic_id, command.definitions))
+        if not self.is_admitted(get_release_id(network_id, statistic_ids)):
+            sites = self._archive.get_network(network_id).record.sites
+            check_group_versions(self._state, sites, command.protocol_version)
+
     def check_budgets(self, request: Request, demand: Demand) -> bool:
         """Return whether the request fits now. Raise `Refused` if it never can."""
         return self.ledger.budgets.check_amounts(
@@ -360,6 +371,7 @@ class Admission:
             or self.mechanisms.may_miss_release(command, network_id)
         ):
             raise Refused(STALE_SCHEMA, "the schema or the roster changed during the request")
+        self.check_versions(command, network_id)
         return network_id
 
     def _has_other_forms(self, command: Admit) -> bool:

@@ -18,6 +18,7 @@ from stickystats.protocol.messages import (
     UsedNetwork,
 )
 from stickystats.protocol.roster import Member, Roster
+from stickystats.versions import BASE_PROTOCOL_VERSION
 
 # An RPC on the group port whose payload is a `Command` and its `Call`. Any replica accepts it.
 SUBMIT_METHOD = "submit_command"
@@ -60,6 +61,7 @@ class Admit(Message, frozen=True, tag=1):
     redirected_key: str | None = None  # Only in logs of version 0.6.0.
     is_redirect_checked: bool = False  # Likewise.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
+    protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -521,6 +523,13 @@ class ConfirmView(Message, frozen=True, tag=58):
     min_unrecovered_charges: dict[str, str] | None = None
 
 
+class RecordGroupVersion(Message, frozen=True, tag=90):
+    """The protocol version that a site, or the coordinator itself, has logged."""
+
+    group: str
+    protocol_version: int  # It decreases if the site is restored from a backup.
+
+
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
@@ -554,6 +563,7 @@ AnyEntry = (
     | ConfirmSite
     | CheckSite
     | ConfirmView
+    | RecordGroupVersion
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts

@@ -42,6 +42,7 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
         "the number of saved releases": state.catalogue_size,
         "the pending releases": sorted((key, it.attempt) for key, it in state.requests.items()),
         "the attempt numbers": state.last_attempt,
+        "the protocol versions": sorted(state.protocol_versions.items()),
         "the invitations": state.invitations,
         "the revocations": sorted(state.revocation_ids),
     }

@@ -134,6 +134,8 @@ class CoordinatorMachine:
             case commands.StartIncarnation():
                 numbering.start_incarnation(self.state, entry)
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
+            case commands.RecordGroupVersion():
+                self.state.protocol_versions[entry.group] = entry.protocol_version
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)

@@ -309,6 +309,7 @@ class CoordinatorState(msgspec.Struct):
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
     # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
     rules_version: int = 0
+    protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0
     unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None

@@ -21,8 +21,8 @@ from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.net.congestion import select_bbr
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
 from stickystats.runtime.net.tls import HANDSHAKE_TIMEOUT_S, start_tls_client
+from stickystats.versions import MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION
 
-WIRE_VERSION = 5
 ADMIN_NAME = "admin"
 # A log entry is one frame, and one that cannot be sent halts its group. The largest is a document:
 # 13 MB at 40 sites, and linear in the site count.
@@ -45,9 +45,12 @@ Channel = Literal["replica", "peer", "rpc", "join"]
 
 
 class Hello(msgspec.Struct):
+    """The same in every protocol version. The sender supports `min_version` to `version`."""
+
     version: int
     channel: str
     error: str | None = None
+    min_version: int = 0
 
 
 class Identity(NamedTuple):
@@ -172,7 +175,8 @@ class Connection(FrameReceiver):
             raise HandshakeError(self.close_reason)
 
     def _send_hello(self, error: str | None = None) -> None:
-        self.send(msgspec.msgpack.encode(Hello(WIRE_VERSION, self.channel, error)))
+        hello = Hello(MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION)
+        self.send(msgspec.msgpack.encode(hello))
         self.flush()
 
     def _receive_hello(self, frame: bytes) -> None:
@@ -180,10 +184,11 @@ class Connection(FrameReceiver):
             hello = msgspec.msgpack.decode(frame, type=Hello)
             if hello.error is not None:
                 raise HandshakeError(f"refused by the remote end: {hello.error}")
-            if hello.version != WIRE_VERSION:
+            if hello.version < MIN_PROTOCOL_VERSION or hello.min_version > MAX_PROTOCOL_VERSION:
                 raise HandshakeError(
-                    f"wire version {hello.version} is not {WIRE_VERSION}; "
-                    "both ends must run compatible versions of stickystats"
+                    f"protocol versions {hello.min_version or hello.version} to {hello.version} "
+                    f"do not overlap {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade "
+                    "stickystats at the end with the earlier versions"
                 )
             if not self._is_dialer:
                 self.channel = hello.channel

@@ -97,7 +97,7 @@ class Participant:
 
     def restore(self, state: bytes | None) -> None:
         self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
-        self._planner = PreparePlanner(self.machine, self._sealer, self.checks)
+        self._planner = PreparePlanner(self._group, self.machine, self._sealer, self.checks)
 
     def serialize(self) -> bytes:
         return encode_state(self.machine.state)
@@ -173,7 +173,8 @@ class Participant:
         output += self._recovery_answers
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
-            status = encode(self.reporter.create_status(self.machine, self._now_ms))
+            version = self._group.protocol_version
+            status = encode(self.reporter.create_status(self.machine, self._now_ms, version))
             output += [(peer, status) for peer in self._coordinators]
         return output
 

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from stickystats.consensus.interface import Group
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
 from stickystats.site.commit.checks import CheckRunner, ValidationPostponed
 from stickystats.site.commit.jobs import DrawJob
@@ -12,9 +13,13 @@ from stickystats.site.state.ledger import are_draws_charged
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.policy import STORE_LOST_REFUSAL
+from stickystats.versions import get_required_version
 
 ENDED_REQUEST_REFUSAL = Refusal(
     "site_policy", "the request ended unpublished before a rollback; send it again"
+)
+OUTDATED_SITE_REFUSAL = Refusal(
+    "site_policy", "the request needs a later protocol version; the site must upgrade every replica"
 )
 UNDOTTED_CODES_REFUSAL = Refusal(
     "site_policy",
@@ -33,7 +38,10 @@ def plan_vote_without_rows(entry: PrepareAttempt) -> PrepareAttempt | None:
 
 
 class PreparePlanner:
-    def __init__(self, machine: SiteMachine, sealer: ReplySealer, checks: CheckRunner) -> None:
+    def __init__(
+        self, group: Group, machine: SiteMachine, sealer: ReplySealer, checks: CheckRunner
+    ) -> None:
+        self._group = group
         self._machine = machine
         self._validator = RequestValidator(machine.name, machine.get_roster, checks)
         self._checks = checks
@@ -115,6 +123,12 @@ class PreparePlanner:
     ) -> PrepareStep:
         ledger = self._machine.ledger
         entry, statistics = self._validator.create_entry(dataset, call, request, time_ms)
+        version = get_required_version([statistic.kind for statistic in statistics])
+        if version > self._group.protocol_version:
+            # A decided release waits, since other sites may have paid. A restore can cause that.
+            if request.vote_signatures:
+                return None
+            return replace(entry, draws=(), restricted_ids=(), refusal=OUTDATED_SITE_REFUSAL)
         if entry.refusal is None and self._machine.networks.should_record(request.network_snapshot):
             entry = replace(entry, network_snapshot=request.network_snapshot)
         if entry.refusal is None and ledger.inherits_vote(dataset, entry):

@@ -12,6 +12,7 @@ from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import RecordLogPosition
 from stickystats.site.state.machine import SiteMachine
+from stickystats.versions import PACKAGE_VERSION
 
 STATUS_INTERVAL_MS = 1000.0
 # Used until the coordinator has acknowledged this leader and its latest event.
@@ -55,7 +56,7 @@ class Reporter:
         position = self.acknowledgement.position
         return position is None or not machine.audit.is_missing(position)
 
-    def create_status(self, machine: SiteMachine, now_ms: float) -> Status:
+    def create_status(self, machine: SiteMachine, now_ms: float, protocol_version: int) -> Status:
         state, acknowledgement = machine.state, self.acknowledgement
         is_pending = acknowledgement is None or acknowledgement.event_number < state.event_number
         # An event waits for the rollback check. Otherwise a rolled-back site whose new chain has
@@ -88,6 +89,8 @@ class Reporter:
             needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
             log_position=state.log_position,
             commit_proofs=self._find_commit_proofs(machine),
+            protocol_version=protocol_version,
+            package_version=PACKAGE_VERSION,
         )
 
     def receive(

@@ -17,6 +17,7 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultQuota
+from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.coordinator.state.model import Account, Refused
 from stickystats.privacy.amounts import convert_rho, format_amount
 from stickystats.protocol.messages import Policy
@@ -185,6 +186,8 @@ class DatasetHandlers:
             "name": site,
             "snapshot": None if view is None else view.current_snapshot,
             "as_of": None if snapshot is None else snapshot.as_of,
+            "version": None if link.last_status is None else link.last_status.package_version,
+            "protocol_version": get_group_version(self._backend.machine.state, site),
             "is_drifted": dataset_name in link.drifted_datasets,
             "budget": {"unit": dataset.unit, **describe_account(total, account)},
             "policy": None if view is None else _describe_policy(view.policy, caller),

@@ -79,9 +79,10 @@ def _find_policy_refusals(
 
 
 def _find_admission_refusals(
-    machine: CoordinatorMachine, request: Request, demand: Demand
+    machine: CoordinatorMachine, command: Admit, request: Request, demand: Demand
 ) -> list[Refusal]:
     checks: list[Callable[[], object]] = [
+        partial(machine.admission.check_versions, command, request.network_snapshot_id),
         partial(machine.registry.check_roster_is_active, request.network_snapshot_id),
         partial(machine.registry.check_snapshots_are_live, request.network_snapshot_id),
         partial(machine.admission.mechanisms.check_request, request),
@@ -130,7 +131,7 @@ def create_estimate(
             demand = admission.ledger.get_demand(request)
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
-                refusals += _find_admission_refusals(machine, request, demand)
+                refusals += _find_admission_refusals(machine, command, request, demand)
             refusals += _find_policy_refusals(machine, command, request)
     return {
         "id": release_id.hex(),

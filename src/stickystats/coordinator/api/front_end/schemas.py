@@ -240,6 +240,8 @@ _NETWORK_SCHEMAS = {
         name=STRING,
         snapshot=_allow_null(STRING),
         as_of=_allow_null(STRING),
+        version=_allow_null(STRING),
+        protocol_version=INTEGER,
         is_drifted=BOOLEAN,
         budget=create_object(unit=_UNIT, total=AMOUNT, **_ACCOUNT),
         pooled_max_colluding=_allow_null(INTEGER),
