@@ -9,7 +9,7 @@ from stickystats.versions import BASE_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION
 HEADER_BYTES = 2  # See `version_negotiation`. The header is the same in every protocol version.
 
 
-class Compact(msgspec.Struct, array_like=True, gc=False):
+class Compact(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """A value that is encoded without field names and holds no reference cycle."""
 
 

@@ -22,7 +22,7 @@ _DECIMAL_PATTERN = re.compile(
 )
 
 
-class Cost(msgspec.Struct, frozen=True):
+class Cost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A privacy parameter, or a budget total, with `amount` in units of 10**-25."""
 
     unit: Unit

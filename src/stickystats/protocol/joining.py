@@ -13,7 +13,7 @@ INVITATION_FORMAT = 1
 INVITATION_NAME = "invitation"  # The common name of the leaf.
 
 
-class Invitation(msgspec.Struct, frozen=True, kw_only=True):
+class Invitation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The content of an invitation file. Certificates and the key are PEM."""
 
     format: int = INVITATION_FORMAT

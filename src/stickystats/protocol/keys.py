@@ -17,7 +17,7 @@ KEY_SIZE_BYTES = 32
 SecretKey = Annotated[bytes, msgspec.Meta(min_length=KEY_SIZE_BYTES, max_length=KEY_SIZE_BYTES)]
 
 
-class SiteKeys(msgspec.Struct, frozen=True, omit_defaults=True):
+class SiteKeys(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """The noise PRF key, the Ed25519 private key and the X25519 private key."""
 
     noise_key: SecretKey
@@ -30,7 +30,7 @@ class SiteKeys(msgspec.Struct, frozen=True, omit_defaults=True):
         return "SiteKeys(<redacted>)"
 
 
-class _KeysFile(msgspec.Struct):
+class _KeysFile(msgspec.Struct, forbid_unknown_fields=True):
     format: int
     keys: msgspec.Raw
     checksum: str | None = None  # Absent in files of version 0.5.0 or earlier.

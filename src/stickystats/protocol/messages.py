@@ -56,7 +56,7 @@ COORDINATOR_GROUP = "coordinator"
 ABORTED = "aborted"
 
 
-class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
+class Message(msgspec.Struct, array_like=True, frozen=True, gc=False, forbid_unknown_fields=True):
     """Base of all wire types. Fields are positional, and fixed once a type is released."""
 
 

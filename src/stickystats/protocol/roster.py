@@ -12,7 +12,7 @@ LINEAGE_SIZE_BYTES = 32
 MAX_MEMBERS = 1000
 
 
-class Member(msgspec.Struct, frozen=True):
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A site's name, Ed25519 public key and X25519 public key."""
 
     name: str
@@ -20,7 +20,7 @@ class Member(msgspec.Struct, frozen=True):
     exchange_key: bytes
 
 
-class Roster(msgspec.Struct, frozen=True):
+class Roster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The sites that take part in every release of a dataset, sorted by name."""
 
     dataset: str

@@ -17,7 +17,7 @@ class SourceState(IntEnum):
     DELETED = 5  # In the log, of a file that the host has read, and that no longer exists.
 
 
-class SourceFile(msgspec.Struct, frozen=True):
+class SourceFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A file's absolute path and SHA-256, or a directory in which a new data file is drift."""
 
     path: str

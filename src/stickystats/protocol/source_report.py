@@ -5,7 +5,7 @@ import msgspec
 from stickystats.protocol.source_file import SourceState
 
 
-class SourceReport(msgspec.Struct, frozen=True):
+class SourceReport(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     host: str
     states: bytes  # One `SourceState` per source. Empty if the steward gave up the host.
     copy_id: bytes = b""  # Equal on hosts that read the same directory entries.

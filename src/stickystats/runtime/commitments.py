@@ -18,7 +18,7 @@ DISCARD_METHOD = "discard_state"
 PAGE_RECORD_COUNT = 256
 
 
-class CommitmentPage(msgspec.Struct):
+class CommitmentPage(msgspec.Struct, forbid_unknown_fields=True):
     commitments: list[tuple[bytes, str]]  # With the key of the record, or b"" for the state.
     next_key: bytes | None  # Without the prefix.
 

@@ -19,14 +19,14 @@ RULES_VERSION = 2  # See `CoordinatorState.rules_version`.
 QuotaLimit = int | Literal["default"] | None  # `None` is no limit.
 
 
-class Outcome(msgspec.Struct, frozen=True):
+class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The result of a command. An admitted or already saved release has a `release_id`."""
 
     release_id: bytes = b""
     refusal: Refusal | None = None
 
 
-class Account(msgspec.Struct):
+class Account(msgspec.Struct, forbid_unknown_fields=True):
     charged: int = 0
     reserved: int = 0
 
@@ -46,7 +46,7 @@ class QuotaAccount(Account):
     deferred_charges: dict[str, int] = msgspec.field(default_factory=dict)
 
 
-class Analyst(msgspec.Struct):
+class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     token_hash: bytes | None
     is_administrator: bool
     quota: dict[str, QuotaLimit]
@@ -57,7 +57,7 @@ class Analyst(msgspec.Struct):
     quota_version: int = 0  # Counts the changes of `quota`, except under `rules_version` 0.
 
 
-class Site(msgspec.Struct):
+class Site(msgspec.Struct, forbid_unknown_fields=True):
     member: Member
     authority: bytes  # Empty once the site is removed.
     event_number: int = 0
@@ -72,7 +72,7 @@ class Site(msgspec.Struct):
     unsettled_payers: dict[int, str] = {}
 
 
-class Invitation(msgspec.Struct):
+class Invitation(msgspec.Struct, forbid_unknown_fields=True):
     authority: bytes
     certificate_hash: bytes
     expires_ms: int
@@ -80,7 +80,7 @@ class Invitation(msgspec.Struct):
     is_recorded_by_site: bool = False  # Since 0.6.0, a site saves which invitation it has used.
 
 
-class Sweep(msgspec.Struct):
+class Sweep(msgspec.Struct, forbid_unknown_fields=True):
     """A pass over open requests, in order of `Request.sequence`, that takes several entries."""
 
     next_sequence: int
@@ -91,7 +91,7 @@ class Sweep(msgspec.Struct):
         return self.next_sequence > self.last_sequence
 
 
-class Dataset(msgspec.Struct):
+class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     lineage: bytes
     unit: Unit
     schemas: list[bytes]  # Version 1 comes first.
@@ -154,7 +154,7 @@ class Dataset(msgspec.Struct):
         return [self.proposed_roster_id, *dict.fromkeys(self.transitional_roster_ids.values())]
 
 
-class Requester(msgspec.Struct, frozen=True, omit_defaults=True):
+class Requester(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     analyst: str
     purpose: str
     rollback_id: bytes | None = None  # Only in checkpoints of version 0.6.0.
@@ -164,7 +164,7 @@ class Requester(msgspec.Struct, frozen=True, omit_defaults=True):
         return len(self.purpose.encode()) + REQUESTER_OVERHEAD_BYTES
 
 
-class Senders(msgspec.Struct, frozen=True):
+class Senders(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The analysts who sent one source of a request, and the groups of their idempotency keys."""
 
     analysts: tuple[str, ...] = ()
@@ -179,7 +179,7 @@ def get_source_digest(source: bytes) -> bytes:
     return sha256(source).digest()
 
 
-class Request(msgspec.Struct):
+class Request(msgspec.Struct, forbid_unknown_fields=True):
     """An accepted request. Its life:
 
     waiting (attempt 0) -> reserved (attempt > 0) -> decided -> published
@@ -266,14 +266,14 @@ class Request(msgspec.Struct):
             self.personal_refusals.pop(requester.analyst, None)
 
 
-class Session(msgspec.Struct):
+class Session(msgspec.Struct, forbid_unknown_fields=True):
     """The outcomes that one API process may still ask for again."""
 
     floor: int = 0
     outcomes: dict[int, Outcome] = {}
 
 
-class Rollback(msgspec.Struct):
+class Rollback(msgspec.Struct, forbid_unknown_fields=True):
     """What has happened since the latest restore of a backup or override of the quorum."""
 
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
@@ -283,7 +283,7 @@ class Rollback(msgspec.Struct):
     removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
 
 
-class ColdStart(msgspec.Struct):
+class ColdStart(msgspec.Struct, forbid_unknown_fields=True):
     """See `recovery.cold_start`."""
 
     cold_start_id: bytes
@@ -292,7 +292,7 @@ class ColdStart(msgspec.Struct):
     has_rollback_id: bool = False  # A new `rollback_id` covers whatever this log has lost.
 
 
-class CoordinatorState(msgspec.Struct):
+class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     is_initialized: bool = False
     time_ms: int = 0
     last_attempt: int = 0

@@ -17,14 +17,14 @@ DESCRIBE_METHOD = "describe_network"
 PendingStep = Literal["approve dataset", "approve roster", "approve schema", "publish"]
 
 
-class SiteOverview(msgspec.Struct):
+class SiteOverview(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     state: Literal["invited", "connected", "disconnected", "removed"]
     fingerprint: str | None
     invitation_expires_ms: int | None  # Of an unused invitation.
 
 
-class MemberOverview(msgspec.Struct):
+class MemberOverview(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     membership: Literal["member", "adding", "dropping"]
     snapshot: str | None
@@ -32,7 +32,7 @@ class MemberOverview(msgspec.Struct):
     pending_steps: list[PendingStep]
 
 
-class HoldingRelease(msgspec.Struct):
+class HoldingRelease(msgspec.Struct, forbid_unknown_fields=True):
     """A decided release for which an approved roster waits; see `drops.supersession`."""
 
     id: str
@@ -40,7 +40,7 @@ class HoldingRelease(msgspec.Struct):
     cost: str  # The most that a site has charged for it, in the unit of the budgets.
 
 
-class DatasetOverview(msgspec.Struct):
+class DatasetOverview(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     unit: str
     schema_version: int
@@ -51,7 +51,7 @@ class DatasetOverview(msgspec.Struct):
     holding_releases: list[HoldingRelease]
 
 
-class NetworkOverview(msgspec.Struct):
+class NetworkOverview(msgspec.Struct, forbid_unknown_fields=True):
     sites: list[SiteOverview]
     datasets: list[DatasetOverview]
 

@@ -28,7 +28,7 @@ _ADDRESS_PATTERN = re.compile(r"[\w.:\[\]-]{1,300}")
 logger = logging.getLogger(__name__)
 
 
-class Move(msgspec.Struct, frozen=True):
+class Move(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     site_address: str
     api_origin: str
 

@@ -44,7 +44,7 @@ _TCP_INFO = struct.Struct("=100xI52xI56xI")
 Channel = Literal["replica", "peer", "rpc", "join"]
 
 
-class Hello(msgspec.Struct):
+class Hello(msgspec.Struct, forbid_unknown_fields=True):
     """The same in every protocol version. The sender supports `min_version` to `version`."""
 
     version: int

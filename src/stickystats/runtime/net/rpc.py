@@ -41,13 +41,13 @@ class RpcUnavailable(RpcError):
     """No response: a connection failure or a timeout. The handler may have run."""
 
 
-class Request(msgspec.Struct, array_like=True):
+class Request(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     call_id: int
     method: str
     payload: bytes
 
 
-class Response(msgspec.Struct, array_like=True):
+class Response(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     call_id: int
     status: Literal["ok", "error", "not_leader"]
     payload: bytes

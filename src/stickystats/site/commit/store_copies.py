@@ -33,7 +33,7 @@ FileSizes = dict[str, int]
 Listing = FileSizes | Literal["verifying"] | None
 
 
-class StoreKey(msgspec.Struct, frozen=True):
+class StoreKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Identifies a store. Two builds of the same rows have one key, and may differ in bytes."""
 
     dataset: str

@@ -17,7 +17,7 @@ PAGE_SIZE_BYTES = 256 << 10
 StoredEvent = tuple[int, bytes, bytes]  # Sequence, chain hash, encoded event.
 
 
-class AuditHead(msgspec.Struct):
+class AuditHead(msgspec.Struct, forbid_unknown_fields=True):
     sequence: int
     chain_hash: bytes
     charged: dict[str, str]  # By dataset, as of `sequence`.

@@ -26,7 +26,7 @@ ROLLBACK_MESSAGE = (
 )
 
 
-class LocalState(msgspec.Struct):
+class LocalState(msgspec.Struct, forbid_unknown_fields=True):
     """`missing_position` is the latest position that the site signed and its ledger lacks."""
 
     missing_position: Position | None

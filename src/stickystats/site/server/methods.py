@@ -30,14 +30,14 @@ UploadId = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
 Channel = Callable[[str, bytes, float], Awaitable[bytes]]
 
 
-class Request(msgspec.Struct, Generic[ResponseT], frozen=True):
+class Request(msgspec.Struct, Generic[ResponseT], frozen=True, forbid_unknown_fields=True):
     """Base of the requests. `ResponseT` is the type of the response."""
 
 
 RequestT = TypeVar("RequestT", bound=Request[Any])
 
 
-class DatasetStatus(msgspec.Struct):
+class DatasetStatus(msgspec.Struct, forbid_unknown_fields=True):
     budget: dict[str, str]
     schemas: tuple[bytes, ...]
     snapshots: dict[str, Snapshot]
@@ -51,7 +51,7 @@ class DatasetStatus(msgspec.Struct):
     is_unwatched: bool = False
 
 
-class LedgerEntry(msgspec.Struct, gc=False):
+class LedgerEntry(msgspec.Struct, gc=False, forbid_unknown_fields=True):
     draw: str  # The draw identity in hex.
     dataset: str
     snapshot: str
@@ -154,7 +154,7 @@ class IsLedgerComplete(Request[bool], frozen=True):
     """Return whether the replica leads, and has the ledger position that the coordinator knows."""
 
 
-class Build(msgspec.Struct, frozen=True, order=True):
+class Build(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
     """A directory in which a steward's command holds rows."""
 
     machine: str  # Its host name.

@@ -19,7 +19,9 @@ UNPUBLISHED_KIND = "unpublished"  # Follows the commit of an attempt that has no
 LOST_TIME_KIND = "time_unaccounted"
 
 
-class AuditEvent(msgspec.Struct, array_like=True, frozen=True, gc=False):
+class AuditEvent(
+    msgspec.Struct, array_like=True, frozen=True, gc=False, forbid_unknown_fields=True
+):
     kind: str
     time_ms: int
     dataset: str = ""

@@ -58,7 +58,7 @@ RESTORED_RELEASE_DETAIL = "restored from the coordinator's history"
 ABORTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted")
 
 
-class Draw(msgspec.Struct, array_like=True, gc=False):
+class Draw(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     dataset: str
     snapshot: str
     cost: str

@@ -27,7 +27,7 @@ from stickystats.site.state.transitions import AttemptState
 RULES_VERSION = 2  # See `SiteState.rules_version`.
 
 
-class Snapshot(msgspec.Struct):
+class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     as_of: str | None
     schema_version: int
     fingerprint: bytes  # Empty if only the binding was restored after a rollback.
@@ -41,7 +41,7 @@ class Snapshot(msgspec.Struct):
     missing_schema_digest: bytes = b""
 
 
-class Attempt(msgspec.Struct):
+class Attempt(msgspec.Struct, forbid_unknown_fields=True):
     """One attempt at this site. See `transitions`."""
 
     state: AttemptState
@@ -64,7 +64,7 @@ class SpendingTime(NamedTuple):
     latest_day: int
 
 
-class Dataset(msgspec.Struct):
+class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     lineage: bytes
     schemas: tuple[bytes, ...]
     unit: Unit
@@ -224,7 +224,7 @@ class Dataset(msgspec.Struct):
         )
 
 
-class SiteState(msgspec.Struct):
+class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     key_check_value: bytes = b""  # Empty until the genesis entry is applied.
     time_ms: int = 0
     sequence: int = 0

@@ -17,7 +17,7 @@ from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
 
 
-class Approval(msgspec.Struct, frozen=True):
+class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`kind` "dataset" has `roster` and `schemas`; the other kinds have one of them."""
 
     kind: Literal["dataset", "roster", "schema"]
