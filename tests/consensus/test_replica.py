@@ -258,12 +258,15 @@ def test_short_lag_needs_no_state_transfer():
     assert not any(isinstance(message, ChunkRequest) for _, message in messages)
 
 
-@pytest.mark.parametrize("payload", [b"", b"\x01", b"\x01\x92\x63\x01", b"\x02\x92\x0b\x01"])
+@pytest.mark.parametrize(
+    "payload",
+    [b"", b"\x07", b"\x07\x07\x92\x63\x01", b"\x07\x07\x93\x0b\x01\x01"],
+    ids=["empty", "short header", "unknown message", "unknown field"],
+)
 def test_invalid_message_is_dropped(payload, caplog):
     cluster = start_group()
     cluster.deliver("b", "a", payload)
     assert "dropping a consensus message from b" in caplog.text
-    assert ("has format version 2" in caplog.text) == payload.startswith(b"\x02")
     cluster.commit(b"x")
 
 

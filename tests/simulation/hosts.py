@@ -12,6 +12,7 @@ from stickystats.consensus.paths import PATH_PREFIX
 from stickystats.consensus.probes import Readings
 from stickystats.consensus.replica import Replica
 from stickystats.protocol.messages import COORDINATOR_GROUP
+from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.simulation.history import History
 from tests.simulation.scheduler import Future, require, wait_until
 from tests.support.memory_disk import MemoryDisk, SimulatedCrash
@@ -72,6 +73,7 @@ class Node:
         self.is_disk_full = False
         self.is_held_down = False
         self.overrides_quorum = False
+        self.max_protocol_version = MAX_PROTOCOL_VERSION  # Of the code that the next boot runs.
         self.remaining_send_count = inf  # The process crashes when this reaches zero.
         self.wall_clock_offset_ms = 0
         self._clock_offset_ms, self._clock_rate = world.random.uniform(0, 1e6), 1.0
@@ -107,7 +109,9 @@ class Node:
                 self.disk.open(),
                 lambda handle: group.create_application(self, handle),
                 settings=replace(
-                    world.profile.settings, watches_paths=group.name == COORDINATOR_GROUP
+                    world.profile.settings,
+                    watches_paths=group.name == COORDINATOR_GROUP,
+                    max_protocol_version=self.max_protocol_version,
                 ),
                 random=Random(world.random.random()),
                 now_ms=self.get_monotonic_ms(),

@@ -75,6 +75,7 @@ class Profile:
     isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
+    upgrades_replicas: bool = False
 
 
 def _draw_weighted_names(random, names):
@@ -198,6 +199,7 @@ _POOLED = {"unit": "rho", "pooled_rate": 0.6}
 # A preset overrides part of the drawn profile, to make one class of bugs frequent.
 PRESETS = {
     "swarm": {},
+    "upgrades": {"upgrades_replicas": True},
     "disks": _CONSENSUS | {"fault_names": ("damage_disk", "partition_group", "crash_process")},
     "stale_leader": _CONSENSUS | {"fault_names": ("revive_stale_leader",)},
     "elections": _CONSENSUS | {"fault_names": ("roll_back_elected_leader",), "delay_ms": 1},

@@ -6,7 +6,7 @@ from random import Random
 
 from stickystats.protocol.messages import Policy
 from stickystats.site.state.commands import UpdatePolicy
-from tests.simulation import fixtures
+from tests.simulation import fixtures, upgrades
 from tests.simulation.analysts import ANALYST_NAMES
 from tests.simulation.datasets import DatasetRun
 from tests.simulation.faults import Faults
@@ -100,6 +100,8 @@ class Simulation:
             self._run_phase(self._wait_for_recovery())
             self._run_phase(self._recover_dropped_sites())
             self._run_phase(self._wait_for_repair())
+            if self.profile.upgrades_replicas:
+                self._run_phase(upgrades.wait_for_next_version(self))
             for dataset in self._datasets:
                 self._run_phase(dataset.probe_budgets())
             self._run_phase(self._wait_for_recovery())
@@ -153,6 +155,8 @@ class Simulation:
         if needs_approvals or profile.rollback_targets:
             scheduler.start_task(self._operator.maintain_network())
             self.start_work(self._operator.change_rosters())
+        if profile.upgrades_replicas:
+            self.start_work(upgrades.upgrade_replicas(self))
         if profile.extends_schema:
             self.start_work(self._operator.extend_schema())
         rollback_counts = Counter(

@@ -123,7 +123,7 @@ class Participant:
 
     def set_leadership(self, is_leader: bool) -> None:
         nonce = self._random.randbytes(messages.LEADER_NONCE_BYTES)
-        self.reporter = Reporter(self._group.term, nonce) if is_leader else None
+        self.reporter = Reporter(self._group, nonce) if is_leader else None
         self._responder = self._create_responder(nonce) if is_leader else None
         self._proposed_position, self._hour_start_ms = None, self._now_ms
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
@@ -173,8 +173,7 @@ class Participant:
         output += self._recovery_answers
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
-            version = self._group.protocol_version
-            status = encode(self.reporter.create_status(self.machine, self._now_ms, version))
+            status = encode(self.reporter.create_status(self.machine, self._now_ms))
             output += [(peer, status) for peer in self._coordinators]
         return output
 

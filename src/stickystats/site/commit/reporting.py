@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stickystats.consensus.interface import Group
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Decision, Status
 from stickystats.site.commit.limits import needs_sparse_floor
@@ -24,8 +25,9 @@ MAX_PROOF_BYTES = 8 * 2**20
 class Reporter:
     """Lives for one term of leadership."""
 
-    def __init__(self, term: int, leader_nonce: bytes) -> None:
-        self._term = term
+    def __init__(self, group: Group, leader_nonce: bytes) -> None:
+        self._group = group
+        self._term = group.term
         self._leader_nonce = leader_nonce
         self._event_waiters: list[tuple[int, Callable[[], None]]] = []
         self._offer_version = 0
@@ -56,7 +58,7 @@ class Reporter:
         position = self.acknowledgement.position
         return position is None or not machine.audit.is_missing(position)
 
-    def create_status(self, machine: SiteMachine, now_ms: float, protocol_version: int) -> Status:
+    def create_status(self, machine: SiteMachine, now_ms: float) -> Status:
         state, acknowledgement = machine.state, self.acknowledgement
         is_pending = acknowledgement is None or acknowledgement.event_number < state.event_number
         # An event waits for the rollback check. Otherwise a rolled-back site whose new chain has
@@ -89,7 +91,7 @@ class Reporter:
             needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
             log_position=state.log_position,
             commit_proofs=self._find_commit_proofs(machine),
-            protocol_version=protocol_version,
+            protocol_version=self._group.protocol_version,
             package_version=PACKAGE_VERSION,
         )
 

@@ -1,0 +1,24 @@
+from importlib.metadata import version
+from typing import get_args
+
+from stickystats.query.statistic import Kind
+from stickystats.versions import (
+    BASE_PROTOCOL_VERSION,
+    MAX_PROTOCOL_VERSION,
+    MIN_PROTOCOL_VERSION,
+    PACKAGE_VERSION,
+    PROTOCOL_VERSIONS,
+)
+
+
+def test_package_version_is_the_installed_one():
+    assert version("stickystats") == PACKAGE_VERSION
+
+
+def test_each_statistic_kind_belongs_to_one_version():
+    kinds = [kind for item in PROTOCOL_VERSIONS.values() for kind in item.statistic_kinds]
+    assert sorted(kinds) == sorted(get_args(Kind))
+
+
+def test_previous_protocol_version_is_supported():
+    assert max(BASE_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION - 1) >= MIN_PROTOCOL_VERSION
