@@ -20,7 +20,7 @@ NEXT_STATISTIC = {"kind": "tally", "rho": "0.5"}
 GREETING_LOG_MESSAGE = "applied a greeting"
 
 _SEND_GREETING = f"""\
-                    site_version = link.last_status.protocol_version
+                    site_version = link.protocol_version
                     if min(self._group.protocol_version, site_version) >= {NEXT_PROTOCOL_VERSION}:
                         output.append((link.peer, encode(messages.Greeting())))
 """

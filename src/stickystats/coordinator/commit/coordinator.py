@@ -362,13 +362,13 @@ class Coordinator:
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
-        self._record_versions(link, status)
+        self._record_versions(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
 
-    def _record_versions(self, link: Link, status: messages.Status) -> None:
+    def _record_versions(self, link: Link) -> None:
         versions = {
-            link.name: status.protocol_version,
+            link.name: link.protocol_version,
             messages.COORDINATOR_GROUP: self._group.protocol_version,
         }
         for group, version in versions.items():

@@ -16,6 +16,7 @@ from stickystats.protocol.messages import (
     Status,
     encode,
 )
+from stickystats.versions import BASE_PROTOCOL_VERSION
 
 # A leader sends a status every second.
 SILENCE_TIMEOUT_MS = 3500.0
@@ -60,6 +61,8 @@ class Link:
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     fence_id: bytes = b""  # As the site reports it.
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
+    package_version: str | None = None
+    protocol_version: int = BASE_PROTOCOL_VERSION  # Messages to the site must be valid in it.
     drifted_datasets: tuple[str, ...] = ()
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
     min_round_trip_ms: float = math.inf
@@ -113,6 +116,8 @@ class Link:
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
+        self.package_version = status.package_version
+        self.protocol_version = status.protocol_version
         self.fence_id = status.log_position.fence_id if status.log_position else b""
         self.replicas[peer] = None
         return True

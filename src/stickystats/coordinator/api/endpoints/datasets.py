@@ -186,7 +186,7 @@ class DatasetHandlers:
             "name": site,
             "snapshot": None if view is None else view.current_snapshot,
             "as_of": None if snapshot is None else snapshot.as_of,
-            "version": None if link.last_status is None else link.last_status.package_version,
+            "version": link.package_version,
             "protocol_version": get_group_version(self._backend.machine.state, site),
             "is_drifted": dataset_name in link.drifted_datasets,
             "budget": {"unit": dataset.unit, **describe_account(total, account)},
