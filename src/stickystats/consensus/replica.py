@@ -232,7 +232,7 @@ class Replica(Generic[A]):
             if not self.comparison.is_suspended:
                 self.application.receive_from_replica(sender, message.payload)
         elif isinstance(message, (ChunkRequest, Chunk)):
-            if isinstance(message, Chunk):
+            if isinstance(message, Chunk) and message.term == self.raft.term:
                 self.comparison.add_dispute(message.dispute)  # A copy is as doubtful as its source.
             self.checkpoints.receive(sender, message)
         elif not isinstance(message, Keepalive):
