@@ -33,7 +33,6 @@ from stickystats.protocol.messages import Decision
 from stickystats.query.schema import decode_schema, encode_schema
 from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.store_copies import StoreCopies
 from stickystats.site.state import ledger as site_ledger
 from stickystats.site.state.administration import Administration
@@ -203,10 +202,10 @@ PLANTED_BUGS = {
         "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
     ),
     "lost_attempt_stays_reserved": PlantedBug(
-        "coordinator_rollback",
-        "P7",
-        Responder,
-        "abort_closed_attempts",
+        "coordinator_twice_pooled_drops",
+        "P4: .*budget_exceeded",
+        Ledger,
+        "start_epoch",
         lambda *arguments: None,
     ),
     "attempt_numbers_not_skipped": PlantedBug(
@@ -237,7 +236,7 @@ PLANTED_BUGS = {
     ),
     "dataset_opened_before_epoch": PlantedBug(
         "coordinator_overrides",
-        "P8: an attempt started",
+        "P4: the withdrawn",
         CoordinatorState,
         "is_site_recovered",
         lambda *arguments: True,

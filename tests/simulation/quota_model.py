@@ -7,9 +7,10 @@ NO_PAYER = ""
 
 def list_possible_payers(name, site, draw):
     """An attempt that ended without the values of `name` may have paid, or else the next one."""
-    payers = set()
-    for attempt in site.decided_attempts[draw]:
-        if not attempt.is_quota_exempt:
+    payers, attempts = set(), site.decided_attempts[draw]
+    is_published = any(name in attempt.published_sites for attempt in attempts)
+    for attempt in attempts:
+        if is_published or not attempt.is_quota_exempt:
             payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:
             payers.add(NO_PAYER)

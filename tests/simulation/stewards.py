@@ -240,11 +240,12 @@ class Steward:
 
     def _account_for_lost_time(self):
         group, model = self._group, self._model
-        model.account_count += 1
-        has_cause = model.account_count <= count_permitted_accounts(group)
+        has_cause = model.account_count < count_permitted_accounts(group)
         require(has_cause, f"P7: {group.name} asks for an account without cause")
         model.accounted_ms = inf
-        yield from self.apply_command(commands.AccountForLostTime(self._dataset, model.unit, "0"))
+        command = commands.AccountForLostTime(self._dataset, model.unit, "0")
+        if (yield from self.apply_command(command)) is True:  # A pending restore refuses it.
+            model.account_count += 1
         model.accounted_ms = self._scheduler.now_ms
 
     def repair_coordinator(self):
