@@ -61,11 +61,11 @@ def read_with_retry(path: Path) -> bytes:
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
+def lock_directory(directory: Path, is_blocking: bool = False) -> Iterator[None]:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         except BlockingIOError:
             raise OSError(f"directory {directory} is in use by another process") from None
         yield
