@@ -46,6 +46,8 @@ def test_restore_aborts_an_undecided_release_and_keeps_its_draws(gated_network, 
     response = network.request_release([ages.create_new_count()], 0, node="coordinator-r1")
     assert response.status == 503 and LAST_SITE in response.json()["detail"]
     assert network.get_release("0" * 64, 0, node="coordinator-r1").status == 503
+    body = {"dataset": network.dataset, "statistics": STATISTICS}
+    assert network.call_api("POST", "/v1/estimates", body, node="coordinator-r1").status == 503
     gates[LAST_SITE].set()
     with network.create_client() as client:
         with pytest.raises(RolledBack, match="at no cost"):
