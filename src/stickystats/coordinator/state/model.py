@@ -1,5 +1,6 @@
 """The bounded part of the coordinator's replicated state. History is in `archive`."""
 
+from bisect import bisect_left
 from hashlib import sha256
 from typing import Literal
 
@@ -324,9 +325,8 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     reopened_attempts: dict[int, None] = {}
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
-    repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch.
+    repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch, sorted.
     awaited_sites: list[str] = []  # Absent from the latest repair, which needed their values.
-    first_lost_attempts: dict[str, int] = {}  # By site: where its repair starts. The default is 0.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
     # The fields of a `LogPosition`; see `recovery.positions`.
@@ -354,7 +354,8 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
         return site not in self.outdated_sites and not self.needs_repair(site)
 
     def needs_repair(self, site: str) -> bool:
-        return self.epoch > 0 and site not in self.repaired_sites
+        index = bisect_left(self.repaired_sites, site)
+        return self.epoch > 0 and self.repaired_sites[index : index + 1] != [site]
 
     def record_reopened_attempts(self) -> None:
         attempts = (request.attempt for request in self.requests.values())

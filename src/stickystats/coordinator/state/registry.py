@@ -384,10 +384,24 @@ class Registry:
             None
             if sorted(command.sites) == active.site_names and has_same_keys
             else self._create_roster(
-                command.dataset, dataset.lineage, active.version + 1, command.sites
+                command.dataset,
+                dataset.lineage,
+                self._select_version(active, command),
+                command.sites,
             )
         )
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
+
+    def _select_version(self, active: Roster, command: commands.ProposeRoster) -> int:
+        """A repeat of the last of several changes that a rollback lost gets that roster's id."""
+
+        def get_newest_version(site: str) -> int:
+            view = self.get_view(site, active.dataset) if site in self._state.sites else None
+            rosters = map(self._archive.find_roster, view.roster_ids if view else ())
+            return max((roster.version for roster in rosters if roster), default=0)
+
+        sites = command.sites if self._state.epoch else ()
+        return max(active.version + 1, min(map(get_newest_version, sites), default=0))
 
     def create_transitional_rosters(
         self, active: Roster, sites: tuple[str, ...]

@@ -246,7 +246,6 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
-    indexed_attempt: int = 0  # The highest key of the audit trail's index by attempt.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
 
     def is_fenced(
