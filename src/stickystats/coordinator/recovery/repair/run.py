@@ -165,7 +165,12 @@ class RepairRun:
         return [self._documents[index] for index in range(len(jobs))]
 
     def _is_connected(self, link: Link) -> bool:
-        if self.machine.state.needs_repair(link.name):  # Its next status starts another run.
+        """A late status is tolerated only of a member whose next one would not start a run."""
+        state, get_roster = self.machine.state, self.machine.archive.get_roster
+        if state.needs_repair(link.name) or not any(
+            link.name in get_roster(dataset.proposed_roster_id or dataset.roster_id).site_names
+            for dataset in state.datasets.values()
+        ):
             return link.is_up(self.now_ms)
         return bool(link.replicas) and link.is_serving
 
