@@ -167,7 +167,8 @@ class Scenario:
         if not is_site_restored:
             for site in SITES:
                 self._register_keys(self.network.directory / site)
-            self._set_roster(self.members)
+            latest_members, self.members = self.members, list(SITES)
+            self._set_roster(latest_members)
         assert all(self._call_with_token(token) == 401 for token in self.tokens)
         self.network.call_api("POST", "/v1/analysts/ada/token/confirm")
         self.tokens = {token: False for token, is_valid in self.tokens.items() if not is_valid}

@@ -26,7 +26,7 @@ from stickystats.query.limits import MAX_STATISTICS
 
 MAX_PAGE_EVENTS = 2048
 MAX_PAGE_BYTES = 1 << 20  # A page ends with the event that reaches this size.
-MAX_SEALED_RELEASES = 32
+MAX_SEALED_RELEASES = 128
 POLL_INTERVAL_S = 0.05  # Of a command that waits for a repair.
 REPAIR_METHOD = "repair_history"  # An RPC of the coordinator; see `RepairScheduler.poll_request`.
 

@@ -9,12 +9,14 @@ from stickystats.protocol.schema_transfer import get_schema_digest, read_schema_
 from stickystats.query.schema import encode_schema
 from stickystats.site.commit.recovery import HistoryReader
 from stickystats.site.state.commands import PinRoster
+from tests.coordinator.repair.test_restored_sites import lose_values_and_documents
 from tests.simulation import fixtures
 from tests.simulation.attempt_calls import Commit
 from tests.simulation.direct import ROSTER, SITE_NAMES, create_prepare
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES
 from tests.support.repair import (
     admit_count,
+    assert_recovered,
     create_analysts,
     create_pooled_coordinator,
     finish_repair,
@@ -184,3 +186,15 @@ def test_invented_schema_version_is_only_offered(coordinator, monkeypatch):
     assert len(coordinator.dataset.schemas) == 2
     assert len(coordinator.sites["site-a"].dataset.schemas) == 1
     assert coordinator.read_document(request_as(coordinator, "ada", FIRST))
+
+
+def test_unsigned_record_that_a_restored_site_contradicts_names_no_payer(coordinator, monkeypatch):
+    def change_analyst(records, _):
+        return [replace(record, decision=None, analyst="ben") for record in records]
+
+    change_answers(monkeypatch, LYING_SITE, recovery.ReadCommits, change_analyst)
+    other_sites = [site for name, site in coordinator.sites.items() if name != LYING_SITE]
+    with lose_values_and_documents(coordinator, *other_sites) as documents:
+        pass
+    assert_recovered(coordinator, documents)
+    assert get_quota_charges(coordinator, "ben") == ["0"]
