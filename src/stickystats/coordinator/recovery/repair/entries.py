@@ -25,8 +25,6 @@ def finish_repair(state: CoordinatorState, command: FinishRepair) -> None:
         state.repaired_sites = sorted({*state.repaired_sites, *command.sites})
         awaited_sites = set(state.awaited_sites).difference(command.sites)
         state.awaited_sites = sorted(awaited_sites.union(command.awaited_sites))
-        for site in command.sites:
-            state.first_lost_attempts.pop(site, None)
 
 
 def has_uncharged_draws(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
