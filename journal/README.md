@@ -10,6 +10,7 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [answer-checks.md](answer-checks.md) | An oracle fast enough to check every site's values in a benchmark |
 | [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads and compression |
 | [assembly-overlap.md](assembly-overlap.md) | Fewer passes over a large document, assembly during low load, and batches for workers |
+| [atlas-import.md](atlas-import.md) | Importing ATLAS definitions |
 | [attempt-numbers.md](attempt-numbers.md) | Attempt numbers from an incarnation and a counter, and why `Readmit` stays |
 | [baseline-tables.md](baseline-tables.md) | Canonicalizing, validating and rendering a cohort once per release |
 | [batch-interval.md](batch-interval.md) | A batch interval that follows the queueing delay |
@@ -20,6 +21,7 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [choice-of-leader.md](choice-of-leader.md) | Comparing a leader with its peers, and the wrong guesses about overload |
 | [client-replica-choice.md](client-replica-choice.md) | Why the client probes the coordinators, and hedges only to a faster one |
 | [code-spelling.md](code-spelling.md) | Refusing code patterns that match nobody, and the spelling that remains undetectable |
+| [code-systems.md](code-systems.md) | Declared code systems |
 | [commit-protocol.md](commit-protocol.md) | Attempts, where documents are saved, and dropping a site |
 | [congestion-control.md](congestion-control.md) | Why large replies were slow, and BBR's stall every 10 s |
 | [console-failover.md](console-failover.md) | How a console page finds and uses other replicas, its timeout, and testing in Firefox |
@@ -28,21 +30,29 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [coordinator-loop.md](coordinator-loop.md) | The profile of the coordinator's saturated loops, and what twice the cores give |
 | [coordinator-processes.md](coordinator-processes.md) | The coordinator's roofline, its fork server and front ends, and the changes that gained nothing |
 | [coordinator-throughput.md](coordinator-throughput.md) | Batching, lost calls, document assembly and fairness |
+| [declared-inputs.md](declared-inputs.md) | Declared inputs instead of a SQL analyser |
 | [drift-confirmation.md](drift-confirmation.md) | Why a site's leader asks the source's machine before each vote, and how long it waits |
+| [drops.md](drops.md) | A drop never draws again |
+| [epoch.md](epoch.md) | A rollback starts a fenced epoch |
 | [estimates.md](estimates.md) | Margins, the catalogue, and the console on large documents |
+| [event-language.md](event-language.md) | The event language and its canonical form |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
+| [event-wiring.md](event-wiring.md) | Connecting the event language |
 | [failover-latency.md](failover-latency.md) | What set the slowest requests during faults, and etcd under the same faults |
 | [fault-tests.md](fault-tests.md) | Recorded runs of real processes under faults, and the bugs that they found |
 | [final-check.md](final-check.md) | Fresh clones, the upgrade, simulator seeds and paired timings of 0.4.0 and 0.5.0, and an election livelock |
 | [final-measurements.md](final-measurements.md) | Full-size comparisons of versions, and runs of failover, floods, rotation, overload and footprint |
 | [first-version.md](first-version.md) | The figures of commit `05dd319`, the reference for speed claims |
+| [float-edges.md](float-edges.md) | Float edges are read at the column's scale |
 | [history.md](history.md) | Latency, disk, memory and tools at a million saved releases |
 | [http-api.md](http-api.md) | Worker processes, repeats and long-polls beside one event loop |
 | [ingest.md](ingest.md) | Parsing values, the fingerprint, and the first store, in DuckDB |
 | [joining.md](joining.md) | Invitations, approvals, erasure and audit |
+| [key-formats.md](key-formats.md) | Keys have one format |
 | [key-replacement.md](key-replacement.md) | New site keys as a roster change, the three steps for an authority, and the audit trail's actor |
 | [large-documents.md](large-documents.md) | Traces of large releases, where to assemble them, and the bound on signature checks |
 | [leader-under-load.md](leader-under-load.md) | Slowness that follows the leadership, site leaders at 1,000 sites, and the probes' cost |
+| [loading-review.md](loading-review.md) | Review of declared inputs |
 | [memory.md](memory.md) | What held memory, idle replicas, and the plateau under load |
 | [noise.md](noise.md) | Exact samplers, intervals and document rendering |
 | [one-reader.md](one-reader.md) | Why a query reads copies made by the load's reader, and the rules for null tokens, codes, keys and drafts |
@@ -53,11 +63,15 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [phenotype-count.md](phenotype-count.md) | Samples of the PhenotypeLibrary, the comparison with Circe's SQL, and gaps in observation |
 | [pooled-output.md](pooled-output.md) | Pooled output: its mechanism, variance floor and masks, and superseded pooled attempts |
 | [pooled-review.md](pooled-review.md) | A model's review of pooled output: a numerical check of the bound, and a restore that allowed substituted keys |
+| [protocol-versions.md](protocol-versions.md) | One protocol version, logged by consensus |
 | [quotas.md](quotas.md) | What a quota counts, the default quota, tokens after a restore, and policies at admission |
 | [readability-review.md](readability-review.md) | The commit explained from six files, and lines, constants and import cycles against 0.3.0 |
 | [record-storage.md](record-storage.md) | Blocks of records, a filter of absent keys, and the scrub |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
+| [recovery-check.md](recovery-check.md) | An independent check of epochs, repairs and drops |
+| [recovery-review.md](recovery-review.md) | An independent review of recovery |
 | [release-latency.md](release-latency.md) | The timeline of one release, receipts, fast resends and the client's hedge |
+| [repair.md](repair.md) | A repair copies facts, and runs in every epoch |
 | [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
 | [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
@@ -69,12 +83,16 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [seal.md](seal.md) | Keeping every site's values unreadable until the last commit |
 | [signatures.md](signatures.md) | Verifying a release's signatures |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
+| [simulator-double-rollbacks.md](simulator-double-rollbacks.md) | Two rollbacks in one simulator run |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-delegation.md](site-delegation.md) | What a batch and a release cost a site, and scans on its followers |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
 | [slices.md](slices.md) | Followers that call a slice of the sites each, and what bounds 1,000 sites |
+| [store-provenance.md](store-provenance.md) | A rewritten store is scanned only if its origin is recorded |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 | [study-budget.md](study-budget.md) | How many studies a budget buys, and intervals for derived tables |
+| [text-conversion.md](text-conversion.md) | Converting times and numbers without Python |
+| [three-locations.md](three-locations.md) | Losing a location needs no restore |
 | [timing.md](timing.md) | The mask-blind kernel, noisy layout and deadline, and their cost. It supersedes the kernel and layout of the three `scan` entries |
 | [timing-linear-work.md](timing-linear-work.md) | A layout from the schema, random rounding, and limits on a row's codes, in place of noisy counts and the deadline |
 | [timing-review.md](timing-review.md) | A model's review of the timing promise: nine findings, the power of the checks, and what remains |
