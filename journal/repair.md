@@ -30,11 +30,11 @@ releases at no cost.
 
 | Lines, by whole files | 0.6.0 | 0.7.0 |
 |---|---|---|
-| The coordinator's repair | 1,393 | 1,319 |
+| The coordinator's repair | 1,393 | 1,317 |
 | Rollback detection and payers | 384 | 588 |
 | Drops | 913 | 392 |
 | History queries, the site's restore, the steward's commands | 1,864 | 1,917 |
-| Sum | 4,554 | 4,216 |
+| Sum | 4,554 | 4,214 |
 | Replay of old log entries | 22 | 1,181 |
 
 The first column omits what 0.6.0 had inside `admission.py`, `ledger.py`, `machine.py` and `registry.py`.

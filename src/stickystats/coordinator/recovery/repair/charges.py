@@ -68,7 +68,7 @@ def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | 
     site = min(lost.records)
     may_be_unsigned = not state.are_lost_commits_signed and site not in state.repaired_sites
     is_accepted = len(records) > 1 or members == [site] or may_be_unsigned
-    analysts = {record.analyst for record in records if record.analyst}
+    analysts = {record.analyst for record in records}
     is_disputed = len(analysts) > 1 and state.are_lost_commits_signed
     return Decision("" if is_disputed else first.analyst) if is_accepted else None
 
