@@ -34,12 +34,13 @@ Violations are those of the final checker.
 | 6de2166e | 4 | 7,154 | 4,821 (518) | 6 | 0 | 3 | 5 | 2 |
 | 6de2166e | 3 | 8,205 | 4,954 (598) | 7 | 2 | 1 | 4 | 0 |
 | 9de999e6 | 5 | 4,017 | 2,901 (285) | 3 | 0 | 1 | 2 | 0 |
+| 4c7a9f4c | 4 | 6,611 | 4,353 (478) | 6 | 14 | 1 | 4 | 0 |
 
 All six violations come from three estimates. While a dataset was closed, the endpoint read the unrepaired ledger, and gave
-a saved release `saved: false` and a cost. The bug was still in the last run's commit, which did not hit it. A fix that
-returns 503 passed the directed reproduction, but was in no recorded run.
+a saved release `saved: false` and a cost. Only the last run's commit has the fix, a 503. A directed reproduction
+fails on 9de999e6 and passes there.
 
-A seventh run, on 1913a503, ended unchecked on an error of the recorder, which ran `site account` twice at once.
+Another run, on 1913a503, ended unchecked on an error of the recorder, which ran `site account` twice at once.
 
 ### Reports that changed the checker
 
@@ -80,6 +81,6 @@ that changed on purpose:
 
 ## Not covered
 
-- No client received `rolled_back`, and no rollback left a charge without a document, so those two checks saw no case.
+- No rollback left a charge without a document, so that check saw no case.
 - A site and the coordinator never lost the same interval. No rollback lost a schema, a dataset or a new site.
 - P9 and cheating parties.
