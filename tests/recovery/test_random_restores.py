@@ -21,7 +21,6 @@ from stickystats.query.schema import parse_schema
 from tests.support import ages
 from tests.support.network import Network, run_command, wait_until
 from tests.support.organisations import approve_all, get_operator
-from tests.support.pooled import set_max_colluding
 
 DATASET = "people"
 SITES = ("site-01", "site-02", "site-03")
@@ -104,9 +103,10 @@ class Scenario:
 
     def change_max_colluding(self):
         for site in self.members:
-            set_max_colluding(
-                self.network.directory / site, DATASET, self.random.randrange(len(self.members))
-            )
+            # After a rollback, a site's newest roster need not be the active one.
+            options = ("--dataset", DATASET, "--confirm-roster", self.roster_id)
+            options += ("--pooled-max-colluding", str(self.random.randrange(len(self.members))))
+            run_command("site", "policy", self.network.directory / site, *options)
 
     def tighten_limits(self):
         target = (self.network.directory / RESTORED_SITE, "--dataset", DATASET)
