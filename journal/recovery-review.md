@@ -2,11 +2,13 @@
 
 A model that wrote none of the code read the changes since 0.6.0 to the epoch, the repair, drops, a site's restore, copied
 states, resync and learned addresses. It then read the changes to the fault tests. Each find had a failing in-process
-test, unless it is marked otherwise. The states below are those at commit 2c39de2c.
+test, unless it is marked otherwise. It read commit 2c39de2c. A second such model updated the states at 917087fb.
 
 ## Finds in the repair
 
-All were open at that commit.
+All are fixed but one: a site outside the roster still appends a schema version, which a test now asserts as a limit.
+`repaired_sites` is now searched by bisection, and was not timed again. Of 22 test cases of the first review, 19 pass.
+One is that limit, and two use a constant that was removed and a signature that changed.
 
 | Find | Cause |
 |---|---|
@@ -23,7 +25,7 @@ All were open at that commit.
 | After any epoch, checking 1,000 sites for a call takes 5.0 ms instead of 0.03 ms. Measured, with no test. | `repaired_sites` is a list. |
 
 The simulator missed the first two. It always requested a repair, which reads all history, before it checked the
-documents. It now waits for the automatic one, with index ranges of one attempt in most seeds. The reviewer expected only
+documents. It now waits for the automatic one, and the index ranges are gone. The reviewer expected only
 the second find, and saw the first because the control case of that test failed too.
 
 ## Other finds
@@ -58,8 +60,26 @@ No timeout or duration was raised, and no range of seeds was reduced. These chan
 | The model accepted either quota charge for an abandoned pooled release. | Exact, unless there was a rollback |
 | The model excused a lost release although the site's backup had its commit. | Removed |
 | One lock kept sites' rollbacks and reboots from overlapping each other. | Restored |
-| The fault checker excuses a 404 throughout a repair. | Open |
-| Two planted bugs for void attempts, and `incarnation_reused`, were deleted, although that code remains. | Open |
-| Three cases were deleted with no replacement: a saved release's key after a rollback, the schema of a dropped site, and the drop of a site that holds a drop. | Open; each passes when rewritten |
+| The fault checker excuses a 404 throughout a repair. | Only before the epoch's first 503, or if a site was added |
+| Two planted bugs for void attempts, and `incarnation_reused`, were deleted, although that code remains. | Open for void attempts; `fence_ignored` replaces the third |
+| Three cases were deleted with no replacement: a saved release's key after a rollback, the schema of a dropped site, and the drop of a site that holds a drop. | The first two are restored; the third passes, but was not found in the suite |
 
 The simulator's quota check is now a range instead of an equality, because an unpublished attempt may have paid.
+
+Between 2c39de2c and 917087fb, no timeout was raised and no range of seeds was reduced. These checks were relaxed:
+
+| Change | Verdict |
+|---|---|
+| A dropped site's charge need not be paid if both it and the coordinator lost it. | Follows from the design |
+| A published attempt binds its payer only at the sites in its document. | Follows from the design |
+| A refused account of lost time, and a stale commit that a site refused, do not count. | Corrections |
+| An abandoned pooled attempt may pay for a draw that another attempt published. | Open: the model accepts it even if the abandonment came first |
+| `lost_attempt_stays_reserved` has another preset and target. It and one more planted bug expect another violation. | Follows the new code |
+| The test of a repair while a pending release has reserved the draw was deleted. | A closed dataset now admits no such release |
+
+## Protocol versions
+
+A review of a few minutes found no stored value of 0.1.0 to 0.6.0 that strict decoding refuses, and no divergence or
+hang in the negotiation. It read the code and compared the structs' field names, but not their types or positions.
+States of formats 1 and 2 lose their obsolete fields before they are decoded. The 32 tests in `tests/compatibility`
+passed at b81182ff.
