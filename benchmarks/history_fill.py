@@ -74,7 +74,7 @@ class OfflineGroup:
         directory = self.config.data_directory
         self.database = RecordDatabase(directory, directory / "damaged", lambda _: None)
         self._overlay = Overlay(self.database)
-        self._replicated = Machine(self, self._overlay)
+        self._replicated = Machine(self, self._overlay, Settings().max_protocol_version)
         self._replicated.restore_checkpoint(self.database.open())
 
     def restore(self, state: bytes) -> None:

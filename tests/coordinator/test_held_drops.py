@@ -227,3 +227,13 @@ def test_operator_abandons_only_the_releases_that_were_shown():
     assert log.dataset.is_draining
     assert not log.submit_command(AbandonReleases(DATASET, roster_id, release_ids)).refusal
     assert log.dataset.roster_id == roster_id
+
+
+def test_site_that_delays_a_held_drop_can_be_dropped_too():
+    coordinator = DroppingCoordinator(STAYING_SITE)
+    coordinator.advance_time(DELAY_MS)
+    coordinator.apply_command(ProposeRoster(DATASET, (APPROVING_SITE,)))
+    coordinator.approve_offers(APPROVING_SITE)
+    coordinator.abandon_release()
+    coordinator.advance_time(DELAY_MS, STAYING_SITE)
+    assert coordinator.is_dropped and not coordinator.machine.state.requests

@@ -24,7 +24,7 @@ from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.net.connection import Hello, create_tls_context
 from stickystats.runtime.pool import get_core_count
-from stickystats.versions import MAX_PROTOCOL_VERSION
+from stickystats.versions import MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION
 from tests.support.api import build_count, check_problem, create_analyst
 from tests.support.network import start_network, wait_until
 
@@ -363,7 +363,8 @@ def encode_frame(payload):
 
 
 def encode_hello(channel):
-    return encode_frame(msgspec.msgpack.encode(Hello(MAX_PROTOCOL_VERSION, channel)))
+    hello = Hello(MAX_PROTOCOL_VERSION, channel, min_version=MIN_PROTOCOL_VERSION)
+    return encode_frame(msgspec.msgpack.encode(hello))
 
 
 def generate_value(source, depth=3):

@@ -31,9 +31,9 @@ If you have run `stickystats site replace-keys` since then, the backup lacks the
 newest site.keys into the restored directory before you start it, or the site cannot serve.""",
     "coordinator": """\
 It lacks every release, charge, quota use, roster and token change since then. Sites still enforce
-their budgets; `stickystats cluster status` names those whose charges are missing, and
-`stickystats cluster reconcile --repair` at each of them adds them, and recovers the lost datasets,
-schemas, rosters and releases. Unused invitations are revoked.
+their budgets, and the coordinator copies the lost datasets, schemas, charges and releases from
+them. Run `stickystats network repair`, and repeat the roster changes that it lists.
+Unused invitations are revoked.
 The backup cannot know the tokens revoked since then, so every token is suspended, except an
 administrator's in your client.toml (without one, run `stickystats cluster reset-token`). Reactivate
 each with `stickystats analyst confirm`, or replace it with `stickystats analyst token`.""",
