@@ -16,7 +16,7 @@ Exactly 4,000 requests were charged in each run, and none after the retirement. 
 missing store.
 
 **Elections in a row** did not recur. The original run had a backlog, which then
-[blocked every replica](bug-backlog-freezes-coordinator.md) and caused up to ten elections, so that is the likely
+[blocked every replica](bugs/bug-backlog-freezes-coordinator.md) and caused up to ten elections, so that is the likely
 cause. Its 262 sites were not repeated.
 
 **Memory.** One cluster ran 12 outages. The figures are resident MB, 25 s after each drain.
@@ -56,7 +56,7 @@ No quota was exceeded, and the ledger of the site with the tight budget agreed w
 by 7 and by 5, the second with one killed leader, and no read succeeded for up to 21 s. Both drained in about 4 minutes, with
 exactly 4,000 charged. In the second, the event loop of a slow read waited for a core 87% of the time, and ran for 7%. So
 these are the elections of a leader without CPU time. The runs cannot show whether a coordinator with its own cores has
-any. The first also found [a fault that took 6.6 GB](bug-vote-signatures-exhaust-memory.md).
+any. The first also found [a fault that took 6.6 GB](bugs/bug-vote-signatures-exhaust-memory.md).
 
 **Memory.** 40 sites of one replica served 512 concurrent requests for five minutes, until the run's disk space was used up.
 

@@ -24,7 +24,7 @@ the extension is meant to allow. The price is that a wrong declaration is not de
 
 ## Old snapshots without the point
 
-[The earlier proof](bug-older-snapshot-without-points.md) holds: any fix reads rows or refuses correct sites. This one
+[The earlier proof](bugs/bug-older-snapshot-without-points.md) holds: any fix reads rows or refuses correct sites. This one
 reads rows, and discloses one comparison per column and system.
 
 | Comparison | Result |

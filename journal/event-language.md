@@ -38,7 +38,7 @@ inside a form, `x <> 'a'` and the list of the other values.
 ## What was wrong at first
 
 - Category tests listed the values that pass, as in `where`. Appending a value would then have redrawn
-  `x <> 'a'` and `x IS NOT NULL` on unchanged snapshots ([the same bug](bug-extension-redraws-filter.md)),
+  `x <> 'a'` and `x IS NOT NULL` on unchanged snapshots ([the same bug](bugs/bug-extension-redraws-filter.md)),
   and restricting a form means recomputing every digest above the test. Inside forms, a category now has one
   extra value for future ones. An ordering such as `x < 'm'` still changes when an appended value passes it.
 - The property tests found three faults, none of which changed a result. A date column compared with a

@@ -2,7 +2,7 @@
 
 **Problem.** The server rounds an edge up to its column's scale, so `19.400000000000002` became 19.5. The client did
 not know the scale. It inferred from the other edges how the list had been computed, and removed that much error. Four
-rounds of fixes ([bug-rounding-at-thresholds.md](bug-rounding-at-thresholds.md)) still left boundaries one unit off,
+rounds of fixes ([bug-rounding-at-thresholds.md](bugs/bug-rounding-at-thresholds.md)) still left boundaries one unit off,
 because an accumulated error and a deliberate offset can be the same float.
 
 ## Options

@@ -20,7 +20,7 @@ may be spent by then. We also considered confirming a revocation only once a maj
 leaked token would then stay valid during an outage of half the sites.
 
 **A drop of an absent site waits for `confirm-sites`.** In B the other sites are on old disks too, and S holds the only trace of their charges.
-A drop would let them spend those again, which [happened](bug-drop-ends-cold-start.md). The drop still needs nothing from S.
+A drop would let them spend those again, which [happened](bugs/bug-drop-ends-cold-start.md). The drop still needs nothing from S.
 
 ## Information that no party holds
 

@@ -1,6 +1,6 @@
 # A rewritten store is scanned only if its origin is recorded
 
-**Problem.** Version 0.6.0 inferred from its peers whether an earlier [rewrite had lost data](bug-migration-read-error.md),
+**Problem.** Version 0.6.0 inferred from its peers whether an earlier [rewrite had lost data](bugs/bug-migration-read-error.md),
 with six verdicts, a marker and a cached checksum. At a site with no contradicting copy, 29 of 122 wrong stores were still
 scanned.
 

@@ -23,11 +23,11 @@ Independent testers (models) listed the places where a checker accepted too much
 
 Six new planted bugs show that the first three rows can fail, and doctored records do so for the fault runs.
 
-The stricter checks and the new seeds found four bugs: [a second pooled draw](bug-pooled-repeat-changes-release.md),
-[a replaced redirect](bug-repair-replaces-new-redirect.md),
-[a low quota](bug-quota-omits-dropped-sites-report.md) and [a false rollback](bug-reboot-taken-for-rollback.md).
-Later ones found [a delayed prepare](bug-delayed-prepare-refuses-saved-release.md),
-[wrong deferred quotas](bug-deferred-quota-after-old-disks.md) and [hidden old disks](bug-call-hides-old-coordinator-disks.md).
+The stricter checks and the new seeds found four bugs: [a second pooled draw](bugs/bug-pooled-repeat-changes-release.md),
+[a replaced redirect](bugs/bug-repair-replaces-new-redirect.md),
+[a low quota](bugs/bug-quota-omits-dropped-sites-report.md) and [a false rollback](bugs/bug-reboot-taken-for-rollback.md).
+Later ones found [a delayed prepare](bugs/bug-delayed-prepare-refuses-saved-release.md),
+[wrong deferred quotas](bugs/bug-deferred-quota-after-old-disks.md) and [hidden old disks](bugs/bug-call-hides-old-coordinator-disks.md).
 Most other failures were free refusals with a cause that the model lacked.
 
 ## What remains

@@ -1,7 +1,7 @@
 # `E11.9` counts nobody in a snapshot that an earlier version loaded without points
 
 **Found by** an independent tester (a model). **Open in 0.6.0,** because every fix weakens another promise.
-Version 0.7.0 takes case 1 below: see [code-systems.md](code-systems.md).
+Version 0.7.0 takes case 1 below: see [code-systems.md](../code-systems.md).
 
 **Cause.** Versions up to 0.4.0 loaded `E119` into a column with no declared spelling, and 0.5.0 did so unless most
 codes had that shape. The load now refuses it, but stored snapshots keep their rows.

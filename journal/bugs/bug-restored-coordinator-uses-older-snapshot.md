@@ -16,7 +16,7 @@ number above the coordinator's proves a rollback, so the provisional requests ma
 The simulator's check then became stricter, and failed in 3 of 1,000 seeds. In two, a replica that had not applied the cold start submitted a
 request that was not provisional, so `apply` now decides that. The third made no new draw, which the check accepts like a repeat.
 
-**Rejected.** The first version also refused unpinned repeats, but [a repeat needs no site](rollback-limits.md). Taking any unlogged event as a
+**Rejected.** The first version also refused unpinned repeats, but [a repeat needs no site](../rollback-limits.md). Taking any unlogged event as a
 sign of a rollback: a rotation during a power failure would then make rebooted sites ask for an account.
 
 **Tests.** `tests/coordinator/test_outdated_views.py`, and `test_new_release_waits_for_a_lost_publication` in

@@ -1,6 +1,6 @@
 # The OMOP recipe counted gaps as observation
 
-**Found by** the comparison with Circe in [phenotype-count.md](phenotype-count.md), and reproduced by an
+**Found by** the comparison with Circe in [phenotype-count.md](../phenotype-count.md), and reproduced by an
 independent tester (a model).
 
 **Symptom.** The filter for new users selected 20 persons for 10. Most translated cohorts were too large.

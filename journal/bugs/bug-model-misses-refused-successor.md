@@ -5,7 +5,7 @@
 **How it showed.** P4 failed: a refused attempt cost two sites. Both had committed its predecessor. One then lost its
 draws in a rollback, and retired the snapshot. A drop superseded the attempt, and that site refused the successor.
 
-**Cause.** This is the [limit of withdrawn rows](../docs/guarantees.md#rollback-of-a-whole-site): neither the draws nor the
+**Cause.** This is the [limit of withdrawn rows](../../docs/guarantees.md#rollback-of-a-whole-site): neither the draws nor the
 rows exist. The model looked for `snapshot_retired` only among the votes on the attempt that every site had accepted.
 
 **Fix.** It also counts that vote on the refused successor. The site must still have lost the accepted attempt, and only

@@ -23,7 +23,7 @@ cold start: each power failure would need a command at every site.
 **What cannot be fixed.** If every party that knew of a charge or a revocation returns to old disks, the network is byte
 for byte one that was switched off at that time. The same holds for a site whose coordinator conceals the evidence, since
 the site hears nobody else. And saved releases must be readable with no site, so a revoked token can read while every site
-that knows of its revocation is absent. [rollback-limits.md](rollback-limits.md) has the proofs.
+that knows of its revocation is absent. [rollback-limits.md](../rollback-limits.md) has the proofs.
 
 **Tests.** `tests/recovery/test_cold_start.py`, and `test_site_with_old_disks_asks_after_a_restore_of_the_coordinator` in
 `tests/site/test_site_restore.py`. The simulator's steward now runs `site account`, and it checks that a site

@@ -1,6 +1,6 @@
 # A filter that could match nobody was charged
 
-**Found by** independent testers (models). [code-spelling.md](code-spelling.md) had accepted `E119`.
+**Found by** independent testers (models). [code-spelling.md](../code-spelling.md) had accepted `E119`.
 
 **Symptom.** On a column with `E11.9` and no declared spelling, `E119`, `E119*`, `E11.-`, `E11-`, `E11+` and
 `E11 *` were charged in full for a count of nobody.

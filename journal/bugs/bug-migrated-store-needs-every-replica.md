@@ -27,4 +27,4 @@ a replica that has just fetched its copy.
 | A disputed store published 700 for 1,000 after a restart without the replica that contradicted it. | The marker outlasted the dispute. | A dispute or refutation deletes it. |
 | After a restart with one replica paused, a request for the first of 8 migrated snapshots waited 50 s. | Each comparison waited 10 s for that replica. | A pass over the stores skips a peer after its first timeout. |
 
-**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](store-provenance.md).
+**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](../store-provenance.md).

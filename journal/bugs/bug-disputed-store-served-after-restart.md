@@ -24,4 +24,4 @@ answers without a checksum, so it can contradict a copy only after its migration
 
 **Rejected.** Saving the verdict on disk would not cover a replica that is absent from the first start.
 
-**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](store-provenance.md).
+**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](../store-provenance.md).

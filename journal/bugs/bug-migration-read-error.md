@@ -73,4 +73,4 @@ that other rows have too, give the rows of another valid table. The old file is 
 the keys, which no store holds. Refusing every such store would break the promise that an upgrade needs no source.
 Publishing the source again replaces the store. `tests/site/test_inconsistent_store.py` shows both cases.
 
-**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](store-provenance.md).
+**Superseded.** The comparison between peers, and its tests, gave way to a [recorded origin](../store-provenance.md).
