@@ -12,7 +12,7 @@ from benchmarks.deployment import Deployment
 from benchmarks.report import log
 from benchmarks.sources import Source, select_sample_sources
 from benchmarks.workers import create_pool
-from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes
+from stickystats.demo.synthetic import SCHEMA_PATH, get_site_sizes
 
 STATE_FORMAT = 1
 BUDGET = "rho=1000000000"

@@ -17,16 +17,16 @@ import numpy as np
 
 from benchmarks.report import format_line
 from benchmarks.traffic import DATASET, SHAPE_PERCENTAGES, Traffic
-from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes, write_site
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.demo.synthetic import SCHEMA_PATH, get_site_sizes, write_site
+from stickystats.ingest.load import load_snapshot
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol import messages
 from stickystats.protocol.document import assemble_document, expand_document
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
-from stickystats.query.schema import encode_schema, load_schema
-from stickystats.store.ingest.load import load_snapshot
+from stickystats.query.schema.model import encode_schema, load_schema
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan.snapshot import Store, open_store
 from tests.simulation.direct import MemoryRecords

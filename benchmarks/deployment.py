@@ -18,7 +18,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
-from stickystats.cluster.metrics import PREFIX, format_metrics
+from stickystats.cluster.monitoring.metrics import PREFIX, format_metrics
 
 
 def signal_processes(pids: Iterable[int], signal_number: int) -> None:

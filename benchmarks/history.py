@@ -29,7 +29,7 @@ from benchmarks.report import format_line, log, summarize_outcomes
 from benchmarks.session import Session
 from benchmarks.traffic import SHAPE_PERCENTAGES, Request
 from benchmarks.usage import read_memory_mb
-from stickystats.cluster.status import get_cluster_status
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.coordinator.api.indexing import BATCH_SIZE
 from stickystats.coordinator.server.search_index import INDEX_NAME, list_segments
 from stickystats.runtime.records.database import DATABASE_NAME

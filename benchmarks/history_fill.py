@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from benchmarks.report import log
 from benchmarks.traffic import DATASET, Traffic
 from benchmarks.workers import create_pool
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Entry
 from stickystats.consensus.overlay import Overlay

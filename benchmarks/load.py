@@ -7,9 +7,9 @@ from pathlib import Path
 
 import duckdb
 
-from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
-from stickystats.query.schema import MAX_CATEGORY_VALUES, load_schema, parse_schema
-from stickystats.store.ingest.load import load_snapshot, validate_sources
+from stickystats.demo.synthetic import SCHEMA_PATH, write_site
+from stickystats.ingest.load import load_snapshot, validate_sources
+from stickystats.query.schema.model import MAX_CATEGORY_VALUES, load_schema, parse_schema
 from stickystats.store.options import LoadOptions
 
 CATEGORY_VALUES = [f"v{index}" for index in range(MAX_CATEGORY_VALUES)]

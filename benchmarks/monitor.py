@@ -14,8 +14,8 @@ from pathlib import Path
 from benchmarks.deployment import Deployment
 from benchmarks.report import format_line
 from benchmarks.usage import read_cpu_seconds, read_memory_mb
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.node import get_node_pid
-from stickystats.cluster.status import list_nodes
 
 
 def read_network_bytes(interface: str) -> Counter[str]:

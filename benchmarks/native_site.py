@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.sources import Source
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from tests.support.oracle import Json, Oracle, connect_database, parse_columns, quote_string
 
 SCHEMA_TEXT = SCHEMA_PATH.read_text()

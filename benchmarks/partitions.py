@@ -29,11 +29,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
-from stickystats.cluster.layout import init_cluster
+from stickystats.cluster.monitoring.status import Node, get_cluster_status
 from stickystats.cluster.processes import signal_node, spawn_node
-from stickystats.cluster.status import Node, get_cluster_status
+from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.privacy.amounts import parse_cost
-from stickystats.query.schema import load_schema
+from stickystats.query.schema.model import load_schema
 from tests.support import ages
 from tests.support.network import Network
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from stickystats import Count
 from stickystats.client.errors import InvalidRequest
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from tests.support.network import start_network
 from tests.support.oracle import Oracle
 from tests.support.pooled import check_pooled_result, set_max_colluding

@@ -14,7 +14,7 @@ from benchmarks.build import NETWORK_DEFAULTS, get_site_sources, publish_site
 from benchmarks.deployment import Deployment
 from benchmarks.report import log
 from benchmarks.workers import CORE_COUNT, create_pool
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
 
 
 def assign_sites(site_hosts: dict[str, list[str]], row_counts: dict[str, int]) -> dict[str, str]:

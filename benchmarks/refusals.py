@@ -14,11 +14,11 @@ from random import Random
 from typing import Any
 
 from benchmarks.report import format_line
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.query import limits
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.memory import pause_garbage_collection
 
 WHERE_COUNT = 15

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from benchmarks.report import format_line, get_percentile
 from benchmarks.workers import CONTEXT, create_pool
-from stickystats.cluster.groups import create_site_directory
-from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.provisioning.groups import create_site_directory
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.runtime.config import load_node_config
 from stickystats.runtime.host import Host

@@ -19,12 +19,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from benchmarks.traffic import Traffic
-from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
+from stickystats.demo.synthetic import SCHEMA_PATH, write_site
+from stickystats.ingest.load import load_snapshot
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import decode_statistic, encode_statistic
 from stickystats.site.server.methods import CHUNK_SIZE_BYTES
-from stickystats.store.ingest.load import load_snapshot
 from stickystats.store.scan import snapshot, splitting
 from tests.support.oracle import Oracle
 

@@ -7,7 +7,7 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
-from stickystats.cluster.synthetic import write_site
+from stickystats.demo.synthetic import write_site
 
 
 @dataclass(frozen=True, order=True)

@@ -22,7 +22,7 @@ import opendp.prelude as dp
 from scipy.optimize import minimize
 
 from stickystats.client.statistics import encode_request
-from stickystats.cluster import synthetic
+from stickystats.demo import synthetic
 from stickystats.privacy.amounts import AMOUNT_SCALE, format_amount
 from stickystats.privacy.margins import resolve_margin
 from stickystats.privacy.noise import sample_noise

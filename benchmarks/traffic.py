@@ -10,8 +10,8 @@ from datetime import timedelta
 from itertools import accumulate
 from typing import Any
 
-from stickystats.cluster.synthetic import LAST_VISIT_MAXIMUM
-from stickystats.cluster.vocabulary import CONDITIONS, get_vocabulary
+from stickystats.demo.codes import CONDITIONS, get_vocabulary
+from stickystats.demo.synthetic import LAST_VISIT_MAXIMUM
 
 DATASET = "patients"
 # Exact numbers per 100 consecutive requests, so that runs do not differ in their heavy share.

@@ -17,8 +17,8 @@ import pyarrow.compute as pc
 
 from benchmarks.native_site import COLUMNS
 from benchmarks.sources import Source
-from stickystats.cluster.synthetic import generate_batches
-from stickystats.cluster.vocabulary import get_vocabulary
+from stickystats.demo.codes import get_vocabulary
+from stickystats.demo.synthetic import generate_batches
 from tests.support import oracle
 from tests.support.oracle import Json
 

@@ -18,7 +18,7 @@ from stickystats.client.concept_sets import (
     build_concept_filter,
     expand_concept_set,
 )
-from stickystats.query.schema import Schema, load_schema
+from stickystats.query.schema.model import Schema, load_schema
 
 COLUMNS = {
     "ConditionEra": "conditions",

@@ -14,7 +14,7 @@ from importlib.resources import files
 import pyarrow as pa
 
 from stickystats.atlas.omop import CDM_TABLES, PERSON_SOURCES
-from tests.events.fixtures import MemoryVocabulary
+from tests.support.events.fixtures import MemoryVocabulary
 from tests.support.oracle import connect_database
 
 # Each concept has one descendant and one source concept, at these offsets from its id.

@@ -21,10 +21,10 @@ from duckcdm.sqlrender import render, translate
 
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events import operations as ops
-from stickystats.query.units import parse_date
+from stickystats.query.schema.units import parse_date
 from tests.atlas.cdm import generate_database, read_patients, read_vocabulary
 from tests.atlas.definitions import SCHEMA, compile_cohort
-from tests.events.evaluator import Evaluator
+from tests.support.events.evaluator import Evaluator
 
 _TIE_ORDER_COUNT = 300
 

@@ -8,7 +8,7 @@ from stickystats.atlas.domains import DEMOGRAPHIC_ATTRIBUTES, DOMAINS
 from stickystats.atlas.omop import build_omop_schema
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.graph import Graph
-from tests.events.fixtures import encode_text
+from tests.support.events.fixtures import encode_text
 
 SCHEMA = build_omop_schema()
 _LIMITS = ("All", "All", "First", "Last")

@@ -20,8 +20,8 @@ from tests.atlas.definitions import (
     build_window,
     compile_cohort,
 )
-from tests.events.evaluator import evaluate_outputs
-from tests.events.fixtures import JSON_VALUES, VOCABULARY, list_slots, parse_event_schema
+from tests.support.events.evaluator import evaluate_outputs
+from tests.support.events.fixtures import JSON_VALUES, VOCABULARY, list_slots, parse_event_schema
 
 DRUG = {"DrugExposure": {"CodesetId": 0}}
 CONDITION = {"ConditionOccurrence": {"CodesetId": 1}}

@@ -11,7 +11,7 @@ from benchmarks.native_site import SCHEMA_TEXT, evaluate_release
 from benchmarks.report import Report
 from benchmarks.sources import Source
 from benchmarks.traffic import HEAVY_SHAPES, Traffic
-from stickystats.cluster import synthetic
+from stickystats.demo import synthetic
 from tests.support.oracle import Oracle
 
 

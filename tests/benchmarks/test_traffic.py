@@ -14,8 +14,8 @@ from benchmarks.native_site import (
 from benchmarks.sources import Source
 from benchmarks.traffic import SHAPE_PERCENTAGES, Traffic
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import encode_statistic
 
 SCHEMA = parse_schema(SCHEMA_TEXT)
 

@@ -9,9 +9,10 @@ from unittest.mock import MagicMock
 import pytest
 import typer
 
-from stickystats.cli import ledgers, requests
-from stickystats.cli.client_options import EXIT_REFUSED, open_client
-from stickystats.cli.output import print_json, print_release
+from stickystats.cli.analyst import requests
+from stickystats.cli.common.client_options import EXIT_REFUSED, open_client
+from stickystats.cli.common.output import print_json, print_release
+from stickystats.cli.operator import ledgers
 from stickystats.client.client import print_progress
 from stickystats.client.errors import SitePolicy
 from stickystats.client.release import Release

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.site.server import methods
 from tests.support import ages
 from tests.support.network import run_command, start_network, wait_until

@@ -8,7 +8,7 @@ import pytest
 from stickystats.privacy.amounts import parse_cost
 from stickystats.privacy.derived import Noise, estimate_counts
 from stickystats.privacy.noise import sample_noise
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support.results import EXACT, create_result, sum_moments
 
 CASES = {"cases": ["age < 18", "smoker"]}

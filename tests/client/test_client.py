@@ -16,7 +16,7 @@ import pytest
 import zstandard
 
 from stickystats import Cases, Client, Count, Edges, Histogram, Mean, Release
-from stickystats.cli.output import print_estimate, print_json
+from stickystats.cli.common.output import print_estimate, print_json
 from stickystats.client import connections, errors, failover
 from stickystats.client.statistics import encode_request
 

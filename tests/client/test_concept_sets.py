@@ -9,7 +9,7 @@ import pytest
 
 from examples.omop import phenotypes
 from stickystats.client.concept_sets import Vocabulary, build_concept_filter, expand_concept_set
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from tests.support.loading import create_statistics, write_csv

@@ -12,7 +12,7 @@ from stickystats import Client, Edges, Histogram
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.errors import InvalidRequest
 from stickystats.client.resources import Dataset
-from stickystats.query.schema import encode_schema, parse_schema
+from stickystats.query.schema.model import encode_schema, parse_schema
 
 SCHEMA = parse_schema("""
 dataset = "patients"

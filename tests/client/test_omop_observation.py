@@ -8,7 +8,7 @@ import pytest
 
 from examples.omop import phenotypes
 from stickystats.client.concept_sets import Vocabulary
-from stickystats.query.schema import load_schema
+from stickystats.query.schema.model import load_schema
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from tests.client import test_concept_sets as cohorts

@@ -14,7 +14,7 @@ from matplotlib import pyplot
 
 from stickystats import Release
 from stickystats.client import errors
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support.results import EXACT, create_release, create_result, encode_roster, sum_moments
 
 SEX = {"column": "sex"}

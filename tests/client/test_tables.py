@@ -5,7 +5,7 @@ import pytest
 
 from stickystats.client.columns import Column
 from stickystats.client.tables import INTERVAL_COLUMNS, Table, escape_formula
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support.results import EXACT, create_release, create_result
 
 SCHEMA = parse_schema("""

@@ -7,8 +7,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from stickystats.cluster import processes, status
-from stickystats.cluster.credentials import renew_certificates
+from stickystats.cluster import processes
+from stickystats.cluster.certificates.credentials import renew_certificates
+from stickystats.cluster.monitoring import status
 from stickystats.runtime.reinstatement import reinstate_files
 from stickystats.site.server.unconfirmed_changes import read_unconfirmed_events
 from stickystats.store.source_listing import list_data_files

@@ -9,14 +9,14 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.cluster import credentials
-from stickystats.cluster.authority import add_authority
-from stickystats.cluster.groups import AUTHORITY_KEY_NAME, read_authority
-from stickystats.cluster.layout import init_cluster
+from stickystats.cluster.certificates import credentials
+from stickystats.cluster.certificates.authority import add_authority
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.status import list_nodes
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.cluster.provisioning.groups import AUTHORITY_KEY_NAME, read_authority
+from stickystats.cluster.provisioning.layout import init_cluster
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import ConfigError, load_group_config, load_node_config
 from stickystats.runtime.net.certificates import find_oldest_issuer, list_fingerprints

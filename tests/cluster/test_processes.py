@@ -10,11 +10,11 @@ import sys
 
 import pytest
 
-from stickystats.cluster.layout import init_cluster
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.node import get_node_pid
 from stickystats.cluster.processes import remove_witnesses, stop_cluster
-from stickystats.cluster.status import list_nodes
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.cluster.provisioning.layout import init_cluster
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import parse_address
 from tests.support.network import run_command, wait_until

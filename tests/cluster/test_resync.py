@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from stickystats.cluster import resync
-from stickystats.cluster.status import NodeStatus
+from stickystats.cluster.monitoring.status import NodeStatus
 
 
 def create_status(name, state="recovering", **details):

@@ -5,8 +5,8 @@ import os
 import pytest
 
 from stickystats.cluster import node
-from stickystats.cluster.groups import create_missing_replica
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning.groups import create_missing_replica
 from tests.cluster.test_interrupted_commands import create_cluster
 from tests.support.network import run_command
 

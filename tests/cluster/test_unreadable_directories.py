@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from stickystats.cli.ledgers import reconcile_ledgers
-from stickystats.cluster.status import list_nodes
+from stickystats.cli.operator.ledgers import reconcile_ledgers
+from stickystats.cluster.monitoring.status import list_nodes
 from tests.cluster.test_interrupted_commands import create_cluster
 
 

@@ -14,8 +14,8 @@ import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
-from stickystats.cluster.groups import create_witness_path
-from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.provisioning.groups import create_witness_path
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.steward import operations as steward
 from tests.support.network import Network, run_command, start_network, wait_until
 

@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 
 SCHEMA_TEXT = f"""
 dataset = "test"
@@ -78,7 +78,7 @@ def main():
     if (version_name := version("stickystats")) == "0.3.0":
         from stickystats.store.ingest import load_snapshot
     else:
-        from stickystats.store.ingest.load import load_snapshot
+        from stickystats.ingest.load import load_snapshot
 
     path = get_archive_path(version_name)
     with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "w:xz") as archive:

@@ -20,8 +20,8 @@ import msgspec
 import uvloop
 
 from benchmarks.traffic import DATASET
+from stickystats.cluster.monitoring.status import Node, StatusClient, list_nodes
 from stickystats.cluster.processes import select_nodes
-from stickystats.cluster.status import Node, StatusClient, list_nodes
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.net.rpc import RpcError

@@ -12,12 +12,12 @@ import msgspec
 
 from benchmarks.native_site import SCHEMA_TEXT
 from benchmarks.traffic import DATASET
-from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.query.pooled import PooledMechanism, read_mechanism
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import encode_statistic
+from stickystats.query.statistics.pooled import PooledMechanism, read_mechanism
 from tests.faults.record import (
     Action,
     Call,

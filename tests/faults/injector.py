@@ -23,10 +23,10 @@ from pathlib import Path
 
 from benchmarks.traffic import DATASET
 from benchmarks.usage import list_process_tree
-from stickystats.cluster.backup import create_backup, restore_backup
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.certificates.site_keys import replace_site_keys
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.restart import restart_replicas
-from stickystats.cluster.site_keys import replace_site_keys
-from stickystats.cluster.status import get_cluster_status
 from stickystats.steward.operations import get_dataset_status
 from tests.faults.machines import relay_group
 from tests.faults.record import NETWORK, Action, Failure, Fault, RecordWriter

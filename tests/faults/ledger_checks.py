@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from decimal import Decimal
 from itertools import pairwise, product
 
-from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
+from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from tests.faults.analysts import ADMINISTRATOR
 from tests.faults.drift_checks import list_possible_drifts

@@ -10,8 +10,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from stickystats.cluster.monitoring.status import Node, list_nodes
 from stickystats.cluster.node import get_node_pid
-from stickystats.cluster.status import Node, list_nodes
 from tests.faults.record import MAX_CLOCK_ERROR_S, Action, Fault, encode_events
 from tests.faults.throttle import throttle_process_trees
 

@@ -14,8 +14,8 @@ from pathlib import Path
 from unittest.mock import patch
 
 from stickystats.cluster import processes
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.node import get_node_command
-from stickystats.cluster.status import get_cluster_status
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
 from tests.faults import analysts

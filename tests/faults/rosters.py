@@ -7,9 +7,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from benchmarks.traffic import DATASET
-from stickystats.cluster.groups import AUTHORITY_NAME
+from stickystats.cluster.certificates.site_keys import read_member
 from stickystats.cluster.network import OperatorClient
-from stickystats.cluster.site_keys import read_member
+from stickystats.cluster.provisioning.groups import AUTHORITY_NAME
 from stickystats.coordinator.state.commands import UpdateSite
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.net.rpc import RpcError

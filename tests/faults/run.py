@@ -4,7 +4,7 @@
     python -m tests.faults.run --cluster DIR ...      use a running network; inject faults yourself
     python -m tests.faults.run --check RECORD         only check an earlier record
 
-A network for `--cluster` is new, and has the schema src/stickystats/cluster/patients.schema.toml
+A network for `--cluster` is new, and has the schema src/stickystats/demo/patients.schema.toml
 and a budget in rho. Faults must end before `--duration` does. Two more sites join it from this
 machine, and `--faults` and drift apply to those. The exit status is 1 if a promise is violated.
 """

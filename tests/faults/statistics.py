@@ -5,7 +5,7 @@ import re
 from datetime import timedelta
 from decimal import Decimal
 
-from stickystats.cluster.synthetic import LAST_VISIT_MAXIMUM
+from stickystats.demo.synthetic import LAST_VISIT_MAXIMUM
 from tests.faults.record import Json
 
 EXACT_RHO = "100"  # The oracle's noise bound for a count is then below 1.

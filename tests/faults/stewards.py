@@ -18,7 +18,7 @@ from pathlib import Path
 from benchmarks.sources import Source
 from benchmarks.traffic import DATASET
 from stickystats.privacy.amounts import parse_cost
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.state import commands
 from stickystats.steward import operations as site_commands

@@ -2,7 +2,7 @@
 
 import pytest
 
-from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
+from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
 from tests.faults.history import History
 from tests.faults.ledger_checks import _has_cause
 from tests.faults.record import Action, Call

@@ -6,9 +6,9 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from stickystats.cluster import ports
-from stickystats.cluster.layout import init_cluster
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning import ports
+from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.consensus.raft import compute_rank
 from stickystats.privacy.amounts import parse_cost
 from tests.faults.relay import route_through_relays

@@ -5,9 +5,9 @@ import subprocess
 import pytest
 
 from stickystats.cluster import restart
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.node import get_node_command
 from stickystats.cluster.processes import ClusterError, spawn_node
-from stickystats.cluster.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.versions import PACKAGE_VERSION
 from tests.faults.rolling_upgrade import run_rolling_upgrade

@@ -8,12 +8,12 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.refusals import PERSONAL_DETAIL
+from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.query.pooled import PooledMechanism
-from stickystats.query.statistic import Statistic
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.statistics.codec import encode_statistic
+from stickystats.query.statistics.model import Statistic
+from stickystats.query.statistics.pooled import PooledMechanism
 from tests.faults.analysts import DEFAULT_QUOTA_ANALYST
 from tests.faults.checker import CHECKS, check_documents_are_complete, check_record
 from tests.faults.history import History

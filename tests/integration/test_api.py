@@ -14,7 +14,7 @@ from stickystats import Client
 from stickystats.client.errors import ConfigurationError
 from stickystats.coordinator.api.authentication import BYTES_PER_TOKEN, REQUEST_BURST
 from stickystats.coordinator.api.front_end.documents import CHUNK_BYTES, MAX_TRANSFERS_PER_ANALYST
-from stickystats.coordinator.state.open_requests import MAX_OPEN_REQUESTS_PER_ANALYST
+from stickystats.coordinator.state.admission.open_requests import MAX_OPEN_REQUESTS_PER_ANALYST
 from stickystats.protocol.document_verification import verify_document
 from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.site.state.commands import UpdatePolicy

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.client.errors import InvalidRequest, Refused
-from stickystats.query.code_systems import CODE_SYSTEMS
-from stickystats.store.ingest import load
+from stickystats.ingest import load
+from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from tests.support.loading import write_csv
 from tests.support.network import run_command
 

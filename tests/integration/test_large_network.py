@@ -4,8 +4,8 @@ import itertools
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from stickystats.cluster.metrics import format_metrics
-from stickystats.coordinator.commit.followers import MIN_DELEGATED_LOAD
+from stickystats.cluster.monitoring.metrics import format_metrics
+from stickystats.coordinator.commit.scheduling.followers import MIN_DELEGATED_LOAD
 from stickystats.runtime.net.site_port import SITES_PER_RELAY
 from tests.support.network import start_network, wait_until
 

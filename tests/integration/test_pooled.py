@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickystats import Cases, Count
 from stickystats.client.errors import QuotaExceeded
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.protocol.keys import generate_site_keys, get_member
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers

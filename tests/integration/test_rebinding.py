@@ -2,9 +2,9 @@
 
 import pytest
 
+from stickystats.ingest.values import codes
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward import operations
-from stickystats.store.ingest import codes
 from stickystats.store.options import LoadError, LoadOptions
 from tests.support.loading import write_csv
 

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from stickystats.coordinator.state.open_requests import MAX_OPEN_REQUESTS_PER_ANALYST
+from stickystats.coordinator.state.admission.open_requests import MAX_OPEN_REQUESTS_PER_ANALYST
 from tests.integration.test_pooled import change_roster
 from tests.support.api import build_count, check_problem, create_analyst
 from tests.support.drops import stall_decided_release

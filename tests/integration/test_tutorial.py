@@ -12,7 +12,7 @@ import pytest
 
 from stickystats import Count
 from stickystats.client.statistics import encode_request
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from tests.support.api import check_charged
 from tests.support.network import run_command, start_network
 from tests.support.oracle import Oracle, check_document

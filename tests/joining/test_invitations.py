@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.cluster import processes
-from stickystats.cluster.joining import JoinError, init_site, load_invitation
+from stickystats.cluster.certificates.site_keys import read_member
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
 from stickystats.cluster.network import OperatorClient, init_network
-from stickystats.cluster.site_keys import read_member
-from stickystats.cluster.status import get_cluster_status, list_nodes
+from stickystats.cluster.provisioning.joining import JoinError, init_site, load_invitation
 from stickystats.protocol.joining import encode_invitation
 from stickystats.protocol.keys import get_member
 from stickystats.protocol.roster import get_key_fingerprint
@@ -66,7 +66,7 @@ def test_invitation_admits_one_set_of_keys_and_repeats_are_harmless(operator, tm
 def test_join_with_a_low_order_exchange_key_is_refused(operator, tmp_path, monkeypatch):
     invitation = operator.invite_site("low-order", tmp_path / "invitation.json")
     monkeypatch.setattr(
-        "stickystats.cluster.site_keys.get_member",
+        "stickystats.cluster.certificates.site_keys.get_member",
         lambda *arguments: replace(get_member(*arguments), exchange_key=bytes(32)),
     )
     with pytest.raises(JoinError, match="exchange_key of low-order"):

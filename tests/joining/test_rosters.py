@@ -11,7 +11,7 @@ import pytest
 
 from stickystats.client.errors import RosterChanged
 from stickystats.privacy.amounts import parse_amount, parse_cost
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward import operations as steward
 from tests.support import ages

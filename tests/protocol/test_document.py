@@ -14,8 +14,8 @@ from stickystats.protocol import parallel
 from stickystats.protocol.document import InvalidDocument, assemble_document, expand_document
 from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.seal import InvalidReply
-from stickystats.query.predicate import CategorySet
-from stickystats.query.statistic import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis
+from stickystats.query.canonical.predicate import CategorySet
+from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis
 from tests.support.documents import create_assembly_job, create_roster
 
 GOLDEN_PATH = Path(__file__).with_name("golden_document.json")

@@ -2,12 +2,12 @@ import numpy as np
 import pytest
 from hypothesis import given, strategies
 
+from stickystats.ingest.table import MAX_ROWS
 from stickystats.privacy.amounts import parse_cost
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol import packing
 from stickystats.protocol.packing import get_code_size, get_packed_size, pack_values, unpack_values
-from stickystats.query.statistic import EdgesAxis, Measure, Statistic
-from stickystats.store.ingest.table import MAX_ROWS
+from stickystats.query.statistics.model import EdgesAxis, Measure, Statistic
 from tests.support.documents import create_mechanism
 
 

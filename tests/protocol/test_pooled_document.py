@@ -14,7 +14,7 @@ from stickystats.protocol.document import InvalidDocument, assemble_document, ex
 from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.masks import sum_masked_values
 from stickystats.protocol.seal import InvalidReply
-from stickystats.query.statistic import EdgesAxis, Measure, Statistic, ValuesAxis
+from stickystats.query.statistics.model import EdgesAxis, Measure, Statistic, ValuesAxis
 from tests.support.documents import (
     create_assembly_job,
     create_mechanism,

@@ -5,7 +5,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from stickystats.protocol.results import plan_result, render_result, render_small_results
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.statistics.codec import encode_statistic
 from tests.support import strategies
 
 SITE_KEYS = (b'"a"', b'"b"', b'"c"')

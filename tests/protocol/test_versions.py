@@ -1,7 +1,7 @@
 from importlib.metadata import version
 from typing import get_args
 
-from stickystats.query.statistic import Kind
+from stickystats.query.statistics.model import Kind
 from stickystats.versions import (
     BASE_PROTOCOL_VERSION,
     MAX_PROTOCOL_VERSION,

@@ -6,11 +6,11 @@ from contextlib import suppress
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stickystats.query.description import describe_statistic, get_axis_labels
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.statistic import check_statistic
-from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from stickystats.query.statistics.codec import decode_statistic, encode_statistic
+from stickystats.query.statistics.description import describe_statistic, get_axis_labels
+from stickystats.query.statistics.model import check_statistic
 from tests.query.test_golden import GOLDEN_STATISTICS
 from tests.support.query import PATIENTS
 

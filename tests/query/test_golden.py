@@ -5,7 +5,7 @@ from hashlib import sha256
 import pytest
 
 from stickystats.query import identity
-from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from stickystats.query.statistics.codec import decode_statistic, encode_statistic
 from tests.support.query import PATIENTS as SCHEMA
 from tests.support.strategies import canonicalize_statistic
 

@@ -1,8 +1,8 @@
 import pytest
 
+from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.request import ReleaseRequest, canonicalize_request
-from stickystats.query.simplify import Simplifier
 from tests.support.query import PATIENTS
 
 

@@ -6,13 +6,21 @@ import numpy as np
 from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 
-from stickystats.query.codes import normalize_code
-from stickystats.query.description import format_where, get_axis_labels
-from stickystats.query.predicate import FALSE, TRUE, And, CategorySet, Constant, HasCode, Or
+from stickystats.query.canonical.predicate import (
+    FALSE,
+    TRUE,
+    And,
+    CategorySet,
+    Constant,
+    HasCode,
+    Or,
+)
 from stickystats.query.request import ReleaseRequest, define_statistics
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic import CasesAxis, ValuesAxis, check_statistic
-from stickystats.query.statistic_codec import decode_statistic, encode_statistic
+from stickystats.query.schema.codes import normalize_code
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import decode_statistic, encode_statistic
+from stickystats.query.statistics.description import format_where, get_axis_labels
+from stickystats.query.statistics.model import CasesAxis, ValuesAxis, check_statistic
 from tests.support import strategies
 from tests.support.oracle import Oracle, convert_to_units, get_sensitivity
 from tests.support.query import build_statistic

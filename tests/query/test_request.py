@@ -4,11 +4,11 @@ import re
 import pytest
 
 from stickystats.query import limits
-from stickystats.query.description import get_axis_labels
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import encode_statistic
+from stickystats.query.statistics.description import get_axis_labels
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 COUNT = {"kind": "count", "epsilon": "0.1"}
@@ -267,7 +267,7 @@ def test_category_expansion_is_bounded(operator):
     ],
 )
 def test_last_statistic_is_refused_before_any_condition_is_built(monkeypatch, fields, message):
-    monkeypatch.delattr("stickystats.query.conditions.PredicateBuilder.build_predicate")
+    monkeypatch.delattr("stickystats.query.canonical.conditions.PredicateBuilder.build_predicate")
     with pytest.raises(InvalidRequest, match=message):
         canonicalize_body(encode_body([COUNT | {"where": "smoker"}, COUNT | fields]))
 
@@ -295,7 +295,7 @@ def test_only_nested_conditions_and_code_patterns_count_toward_their_limits(wher
     ],
 )
 def test_large_request_is_refused_for_its_last_syntax_error_first(monkeypatch, where, message):
-    monkeypatch.delattr("stickystats.query.conditions.PredicateBuilder.build_predicate")
+    monkeypatch.delattr("stickystats.query.canonical.conditions.PredicateBuilder.build_predicate")
     statistics = [COUNT | {"where": f"age > {index}".ljust(40_000)} for index in range(2)]
     with pytest.raises(InvalidRequest, match=rf"statistics\[2\]: where: .*{message}"):
         canonicalize_body(encode_body([*statistics, COUNT | {"where": where}]))

@@ -13,8 +13,8 @@ from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES, MAX_WHERE_BYTES
 from stickystats.query.request import Pooling
 from stickystats.query.request_format import format_statistic
-from stickystats.query.schema import encode_schema, parse_schema
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.schema.model import encode_schema, parse_schema
+from stickystats.query.statistics.codec import encode_statistic
 from tests.support.query import build_statistic
 
 ZIPS = [f"{index:05d}" for index in random.Random(0).sample(range(20_000), 20_000)]

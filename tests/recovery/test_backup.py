@@ -13,13 +13,14 @@ from contextlib import ExitStack
 
 import pytest
 
-from stickystats.cluster import backup, encryption
-from stickystats.cluster.authority import add_authority
-from stickystats.cluster.credentials import list_leaves
+from stickystats.cluster.backup import archives as backup
+from stickystats.cluster.backup import encryption
+from stickystats.cluster.certificates.authority import add_authority
+from stickystats.cluster.certificates.credentials import list_leaves
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import ClusterError
-from stickystats.cluster.status import get_cluster_status, list_nodes
 from stickystats.runtime.net.certificates import (
     find_oldest_issuer,
     get_fingerprint,

@@ -4,12 +4,12 @@ from datetime import timedelta
 
 import pytest
 
-from stickystats.cluster.authority import add_authority, keep_newest_authority
-from stickystats.cluster.credentials import renew_certificates
-from stickystats.cluster.groups import read_authority, write_credentials
+from stickystats.cluster.certificates.authority import add_authority, keep_newest_authority
+from stickystats.cluster.certificates.credentials import renew_certificates
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.status import get_cluster_status, list_nodes
+from stickystats.cluster.provisioning.groups import read_authority, write_credentials
 from stickystats.runtime.config import ConfigError
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from stickystats.cluster import processes
-from stickystats.cluster.backup import create_backup
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.backup.archives import create_backup
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.runtime.net.rpc import RpcError
 from tests.recovery.test_backup import PASSPHRASE, restore_group
 from tests.recovery.test_lost_releases import change_roster

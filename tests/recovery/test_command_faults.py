@@ -7,7 +7,9 @@ from unittest.mock import patch
 
 import pytest
 
-from stickystats.cluster import backup, credentials, encryption
+from stickystats.cluster.backup import archives as backup
+from stickystats.cluster.backup import encryption
+from stickystats.cluster.certificates import credentials
 from stickystats.cluster.processes import ClusterError
 from tests.cluster.test_interrupted_commands import check_group, create_cluster
 from tests.recovery.test_backup import PASSPHRASE, read_checkpoint, restore_group

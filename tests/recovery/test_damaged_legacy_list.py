@@ -2,9 +2,9 @@
 
 import pytest
 
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.status import list_nodes
 from stickystats.runtime.config import ConfigError
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 

@@ -6,7 +6,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from stickystats.cluster.status import get_cluster_status
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.messages import Row
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved

@@ -9,9 +9,9 @@ import msgspec
 import pytest
 
 from stickystats.client.verification import verify_release
+from stickystats.cluster.certificates.site_keys import PublicKeys, read_member
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.processes import ClusterError, spawn_node
-from stickystats.cluster.site_keys import PublicKeys, read_member
 from stickystats.protocol.roster import Member
 from tests.support import ages
 from tests.support.guides import Guide

@@ -1,4 +1,4 @@
-"""Restores of the coordinator that lose a drop. See journal/bug-lost-drop.md."""
+"""Restores of the coordinator that lose a drop. See journal/bugs/bug-lost-drop.md."""
 
 import re
 import threading

@@ -6,9 +6,9 @@ from decimal import Decimal
 import pytest
 
 from stickystats import Client
-from stickystats.cluster.backup import create_backup, restore_backup
-from stickystats.cluster.ports import allocate_ports
-from stickystats.cluster.status import get_cluster_status, list_nodes
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.runtime.net.addresses import read_learned_addresses
 from tests.support import ages
 from tests.support.network import run_command, wait_until

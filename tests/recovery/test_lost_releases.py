@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import approve_all, get_operator, list_approvals

@@ -7,14 +7,14 @@ from functools import partial
 
 import pytest
 
-from stickystats.cluster.backup import create_backup, restore_backup
-from stickystats.cluster.credentials import renew_certificates
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.certificates.credentials import renew_certificates
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import OperatorClient, init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.ports import allocate_ports
 from stickystats.cluster.processes import remove_witnesses, start_cluster, stop_cluster
-from stickystats.cluster.replacement import Addresses, replace_replica
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning.ports import allocate_ports
+from stickystats.cluster.provisioning.replacement import Addresses, replace_replica
 from stickystats.cluster.tokens import reset_token
 from stickystats.runtime.config import load_group_config, load_node_config
 from tests.support.file_faults import run_with_fault

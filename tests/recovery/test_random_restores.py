@@ -12,12 +12,14 @@ from random import Random
 
 import pytest
 
-from stickystats.cluster import joining, processes, site_keys
-from stickystats.cluster.backup import create_backup, restore_backup
+from stickystats.cluster import processes
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.certificates import site_keys
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import CLIENT_CONFIG_NAME, init_network
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning import joining
 from stickystats.coordinator.state.commands import UpdateSite
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support import ages
 from tests.support.network import Network, run_command, wait_until
 from tests.support.organisations import approve_all, get_operator

@@ -6,10 +6,10 @@ import tomllib
 import pytest
 from msgspec.structs import replace
 
-from stickystats.cluster.metrics import format_metrics
+from stickystats.cluster.monitoring.metrics import format_metrics
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import init_network
-from stickystats.cluster.replacement import Addresses, replace_replica
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning.replacement import Addresses, replace_replica
 from stickystats.runtime.config import write_config
 from tests.cluster.test_unreadable_directories import deny_access
 from tests.support.network import run_command

@@ -4,12 +4,12 @@ import ssl
 
 import pytest
 
-from stickystats.cluster import joining
+from stickystats.cluster.certificates.site_keys import read_member
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import OperatorClient, hash_certificate
 from stickystats.cluster.override import resume_coordinator
-from stickystats.cluster.replacement import Addresses, replace_replica
-from stickystats.cluster.site_keys import read_member
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning import joining
+from stickystats.cluster.provisioning.replacement import Addresses, replace_replica
 from stickystats.coordinator.state.commands import RedeemInvitation
 from tests.support.network import run_command
 

@@ -4,10 +4,10 @@ import sys
 
 import pytest
 
-from stickystats.cluster.backup import create_backup
-from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.backup.archives import create_backup
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.processes import ClusterError
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.runtime.records.database import DATABASE_NAME
 from tests.support import ages
 from tests.support.network import run_command, wait_until

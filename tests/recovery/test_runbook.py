@@ -7,8 +7,8 @@ import shutil
 import stat
 import tomllib
 
-from stickystats.cluster.ports import allocate_ports
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.protocol.keys import decode_site_keys
 from tests.support import ages
 from tests.support.guides import Guide

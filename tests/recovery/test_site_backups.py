@@ -7,9 +7,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from stickystats.cluster.backup import create_backup, restore_backup
-from stickystats.cluster.status import list_nodes
-from stickystats.query.schema import parse_schema
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.store.manifest import MANIFEST_NAME
 from tests.faults.relay import route_through_relays

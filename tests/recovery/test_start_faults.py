@@ -12,7 +12,7 @@ import pytest
 import uvloop
 
 from stickystats.cluster import node as node_module
-from stickystats.cluster.status import StatusClient
+from stickystats.cluster.monitoring.status import StatusClient
 from stickystats.runtime.config import ConfigError, load_group_config
 from stickystats.runtime.net.revocations import REVOCATION_METHOD
 from stickystats.runtime.net.rpc import GroupClient, RpcError

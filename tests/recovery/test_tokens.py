@@ -2,7 +2,7 @@
 
 import pytest
 
-from stickystats.cluster.joining import JoinError, init_site
+from stickystats.cluster.provisioning.joining import JoinError, init_site
 from tests.support.api import check_problem
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import get_operator

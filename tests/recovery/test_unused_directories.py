@@ -4,9 +4,9 @@ import shutil
 from contextlib import closing
 
 from stickystats.cluster import processes
-from stickystats.cluster.backup import create_backup
-from stickystats.cluster.layout import init_cluster
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.backup.archives import create_backup
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.privacy.amounts import parse_cost
 from stickystats.site.server.backup_marker import JOIN_MARKER_NAME
 from tests.recovery.test_backup import PASSPHRASE, restore_group

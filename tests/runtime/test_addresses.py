@@ -3,8 +3,8 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from stickystats.cluster.layout import init_cluster
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.consensus.interface import Peer
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.net.addresses import MOVES_FRAME_PREFIX, AddressBook, get_learned_path

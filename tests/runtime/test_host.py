@@ -12,8 +12,8 @@ import msgspec
 import pytest
 import uvloop
 
-from stickystats.cluster.groups import create_site_directory
-from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.provisioning.groups import create_site_directory
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.consensus.errors import DamagedState, RestartRequired
 from stickystats.consensus.settings import Settings
 from stickystats.runtime import host as host_module

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from stickystats.cluster.groups import create_site_directory
+from stickystats.cluster.provisioning.groups import create_site_directory
 from stickystats.runtime.config import load_node_config
 from stickystats.runtime.net import tls, unauthenticated
 from stickystats.runtime.net.certificates import create_authority

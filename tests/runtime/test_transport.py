@@ -15,9 +15,9 @@ import msgspec
 import pytest
 import uvloop
 
-from stickystats.cluster import groups
-from stickystats.cluster.credentials import renew_certificates
-from stickystats.cluster.ports import allocate_ports
+from stickystats.cluster.certificates.credentials import renew_certificates
+from stickystats.cluster.provisioning import groups
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.consensus.interface import Peer
 from stickystats.runtime.config import (
     ConfigError,

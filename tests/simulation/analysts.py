@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from decimal import Decimal
 
-from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL

@@ -1,10 +1,10 @@
 """One dataset of a run: its model and actors, the probe of its budgets, and its audit."""
 
-from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.protocol.document import expand_document
-from stickystats.query.form_version import get_form_version
+from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.identity import get_draw_id, get_statistic_id
 from tests.simulation.analysts import Analysts
 from tests.simulation.fixtures import (

@@ -18,12 +18,12 @@ from stickystats.protocol.masks import Masker
 from stickystats.protocol.packing import MIN_PACKED_VALUES
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
-from stickystats.query.form_version import ORIGINAL_FORM_VERSION, get_form_version
+from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.query.pooled import read_mechanism
-from stickystats.query.schema import encode_schema, parse_schema
-from stickystats.query.statistic import Statistic, get_columns
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.schema.model import encode_schema, parse_schema
+from stickystats.query.statistics.codec import encode_statistic
+from stickystats.query.statistics.model import Statistic, get_columns
+from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.site.state import commands as site_commands
 from tests.support.documents import create_site_keys
 from tests.support.pooled import ANY_MECHANISM, get_requested_definition

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.protocol import messages
-from stickystats.protocol.recovery import CommitRecord
+from stickystats.protocol.repair_messages import CommitRecord
 from tests.simulation.analysts import ANALYST_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR
 

@@ -9,7 +9,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from stickystats.site.state import commands as site_commands

@@ -8,8 +8,8 @@ from stickystats.coordinator.state.commands import (
     ExtendSchema,
     ProposeRoster,
 )
-from stickystats.coordinator.state.overview import list_holding_releases
-from stickystats.query.schema import encode_schema
+from stickystats.coordinator.state.registry.overview import list_holding_releases
+from stickystats.query.schema.model import encode_schema
 from tests.simulation.scheduler import require, wait_until
 
 POLL_INTERVAL_MS = 100

@@ -17,7 +17,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.packing import encode_reply_values
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 from tests.simulation.attacks import decrypt_reply, get_ciphertext, open_partial_batch
 from tests.simulation.attempt_calls import Aborted, Commit, Committed, Prepare, Vote
 from tests.simulation.fixtures import QUERIES, get_draw, get_expected_draw, get_expected_values

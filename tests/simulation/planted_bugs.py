@@ -20,17 +20,18 @@ from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery import epoch
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import releases
-from stickystats.coordinator.state import admission, numbering
-from stickystats.coordinator.state import ledger as coordinator_ledger
-from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state import numbering
+from stickystats.coordinator.state.accounting import ledger as coordinator_ledger
+from stickystats.coordinator.state.accounting.payers import Payers
+from stickystats.coordinator.state.admission import requests as admission
+from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.drops import supersession
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Refused
-from stickystats.coordinator.state.payers import Payers
-from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol import seal
 from stickystats.protocol.messages import Decision
-from stickystats.query.schema import decode_schema, encode_schema
+from stickystats.query.schema.model import decode_schema, encode_schema
 from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.store_copies import StoreCopies

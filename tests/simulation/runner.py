@@ -8,8 +8,9 @@ from functools import cache
 from typing import NamedTuple
 from unittest.mock import patch
 
-from stickystats.coordinator.commit import followers, links, publisher
-from stickystats.coordinator.state import open_requests
+from stickystats.coordinator.commit import links, publisher
+from stickystats.coordinator.commit.scheduling import followers
+from stickystats.coordinator.state.admission import open_requests
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit import delegation

@@ -12,7 +12,7 @@ from stickystats.protocol.masks import Masker
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_network_snapshot_id, get_statistic_id
-from stickystats.query.pooled import PooledMechanism
+from stickystats.query.statistics.pooled import PooledMechanism
 from stickystats.site.state import commands
 from stickystats.site.state.policy_update import restore_policy
 from tests.simulation import fixtures

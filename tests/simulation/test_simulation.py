@@ -7,11 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.coordinator.commit import batching, followers, links, publisher
+from stickystats.coordinator.commit import links, publisher
+from stickystats.coordinator.commit.scheduling import batching, followers
 from stickystats.protocol import packing
-from stickystats.query import weight
-from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_draw_id, get_statistic_id
+from stickystats.query.statistics import weight
 from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands

@@ -6,9 +6,12 @@ from random import Random
 
 import pytest
 
-from stickystats.coordinator.commit import assembly, collection, driver, followers
-from stickystats.coordinator.commit.batching import BASE_INTERVAL_MS, BURST_MS
+from stickystats.coordinator.commit import driver
+from stickystats.coordinator.commit.assembly import assignment as assembly
+from stickystats.coordinator.commit.assembly import collection
 from stickystats.coordinator.commit.driver import RETRY_DELAY_MS
+from stickystats.coordinator.commit.scheduling import followers
+from stickystats.coordinator.commit.scheduling.batching import BASE_INTERVAL_MS, BURST_MS
 from stickystats.protocol import messages, seal
 from stickystats.protocol.messages import Commit, Committed, Prepare, Votes
 from stickystats.site.commit import replies

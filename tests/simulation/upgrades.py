@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.group_versions import get_group_version
+from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.versions import BASE_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION
 from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES, create_admit_command
 from tests.simulation.scheduler import require, wait_until

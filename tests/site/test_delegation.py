@@ -7,7 +7,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from stickystats.cluster.metrics import format_metrics
+from stickystats.cluster.monitoring.metrics import format_metrics
 from stickystats.query.limits import MAX_STATISTICS
 from stickystats.site.commit import delegation
 from stickystats.site.state.commands import SetBudget, UpdatePolicy

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from stickystats.cluster.status import get_cluster_status
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.steward import operations as steward
 from tests.support.ages import (

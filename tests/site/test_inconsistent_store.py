@@ -6,8 +6,8 @@ from contextlib import nullcontext, suppress
 import numpy as np
 import pytest
 
-from stickystats.cluster import synthetic
-from stickystats.query.schema import load_schema
+from stickystats.demo import synthetic
+from stickystats.query.schema.model import load_schema
 from stickystats.store.build import format_4
 from stickystats.store.build.creation import create_store
 from stickystats.store.build.migration import ACCEPTED_ROWS_NAME, UNVERIFIED_ROWS_NAME

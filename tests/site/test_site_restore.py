@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from stickystats.cli.site import app as site_app
+from stickystats.cli.steward.site import app as site_app
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import ProposeRoster

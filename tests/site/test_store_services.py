@@ -12,7 +12,7 @@ import pytest
 
 from stickystats.protocol.messages import encode
 from stickystats.protocol.source_file import SourceFile
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.site.commit.store_copies import StoreCopies, StoreKey
 from stickystats.site.server import methods, source_checks, store_sync

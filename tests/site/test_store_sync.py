@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from stickystats.cluster.status import get_cluster_status
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.erasure import UNBOUND_STORE_TIMEOUT_S
 from stickystats.steward.client import StewardClient

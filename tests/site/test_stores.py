@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.consensus.errors import UnsupportedFormat
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import stores as stores_module
 from stickystats.site.server.stores import StoreDirectory, StoreUnavailable

@@ -4,13 +4,13 @@ import secrets
 
 import pytest
 
-from stickystats.query.schema import parse_schema
+from stickystats.ingest.load import load_snapshot
+from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.site.state import commands
 from stickystats.steward.client import StewardClient
-from stickystats.store.ingest.load import load_snapshot
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 

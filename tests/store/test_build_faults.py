@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from stickystats.store import manifest
 from stickystats.store.options import LoadError
 from tests.store.test_snapshot import flip_bit

@@ -18,9 +18,9 @@ import pyarrow as pa
 import pytest
 
 from benchmarks.timing import probes
-from stickystats.query.schema import parse_schema
+from stickystats.ingest.table import get_partitions
+from stickystats.query.schema.model import parse_schema
 from stickystats.store.build import indexing, ordering
-from stickystats.store.ingest.table import get_partitions
 from stickystats.store.scan import _scan, planner, snapshot, splitting
 from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store

@@ -16,8 +16,8 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from stickystats.query import work
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics import work
 from stickystats.store.build import indexing
 from stickystats.store.layout import ROWS_NAME, Layout, count_chunks, read_layout
 from stickystats.store.manifest import DamagedStore

@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from stickystats.cluster.synthetic import SCHEMA_PATH, write_site
+from stickystats.demo.synthetic import SCHEMA_PATH, write_site
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.schema import load_schema, parse_schema
+from stickystats.query.schema.model import load_schema, parse_schema
 from stickystats.store import source_files
 from stickystats.store.manifest import DamagedStore, StoreMonitor, UnsupportedStore
 from stickystats.store.scan import _scan, snapshot

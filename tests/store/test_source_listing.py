@@ -4,8 +4,8 @@ import zipfile
 import msgspec
 import pytest
 
+from stickystats.ingest.load import validate_sources
 from stickystats.protocol.source_file import SourceFile
-from stickystats.store.ingest.load import validate_sources
 from stickystats.store.options import LoadError
 from stickystats.store.source_files import describe_sources
 from stickystats.store.source_listing import find_new_file, list_data_files, list_matching_files

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 from decimal import Decimal
 
 from stickystats.client.verification import decode_roster
-from stickystats.cluster.synthetic import SCHEMA_PATH
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.site.server.methods import GetDataset
 from stickystats.steward.client import StewardClient
 from tests.support.network import wait_until

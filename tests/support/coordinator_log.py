@@ -12,7 +12,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.drops.redirects import follow_analyst
 from stickystats.coordinator.state.model import RULES_VERSION
 from stickystats.protocol import messages
-from stickystats.query.schema import encode_schema, parse_schema
+from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
 from tests.simulation.replay import Replayer
 

@@ -11,8 +11,8 @@ from stickystats.protocol.masks import Masker
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import Sealer, SiteValues, open_replies
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
-from stickystats.query.pooled import PooledMechanism
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.query.statistics.codec import encode_statistic
+from stickystats.query.statistics.pooled import PooledMechanism
 
 
 def create_site_keys(name):

@@ -9,7 +9,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 from tests.support.loading import write_parquet
 
 DECLARATIONS = """

@@ -10,12 +10,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from stickystats.ingest.fingerprint import compute_fingerprint
+from stickystats.ingest.load import validate_sources
+from stickystats.ingest.readers import open_sources
+from stickystats.ingest.table import KEY_COLUMN, build_table
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
-from stickystats.store.ingest.fingerprint import compute_fingerprint
-from stickystats.store.ingest.load import validate_sources
-from stickystats.store.ingest.readers import open_sources
-from stickystats.store.ingest.table import KEY_COLUMN, build_table
+from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadError, LoadOptions, ignore_progress
 
 SCHEMA_TEXT = """

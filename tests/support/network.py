@@ -24,13 +24,14 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from stickystats.client.client import Client
-from stickystats.cluster import processes, synthetic
-from stickystats.cluster.layout import get_site_names, init_cluster
+from stickystats.cluster import processes
+from stickystats.cluster.monitoring.status import get_cluster_status, is_paused, list_nodes
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.cluster.node import get_node_pid
-from stickystats.cluster.status import get_cluster_status, is_paused, list_nodes
+from stickystats.cluster.provisioning.layout import get_site_names, init_cluster
+from stickystats.demo import synthetic
 from stickystats.privacy.amounts import parse_cost
-from stickystats.query.schema import load_schema
+from stickystats.query.schema.model import load_schema
 from stickystats.steward import operations as steward
 
 DEFAULT_TIMEOUT_S = 60.0

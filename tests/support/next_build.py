@@ -46,8 +46,8 @@ _EDITS = [
         "}\nBASE_PROTOCOL_VERSION",
         f'    {NEXT_PROTOCOL_VERSION}: ProtocolVersion(PACKAGE_VERSION, ("tally",)),\n@',
     ),
-    ("query/statistic.py", "Kind = Literal[", '@"tally", '),
-    ("query/statistic.py", "_VALUES_PER_CELL = {", '@"tally": 1, '),
+    ("query/statistics/model.py", "Kind = Literal[", '@"tally", '),
+    ("query/statistics/model.py", "_VALUES_PER_CELL = {", '@"tally": 1, '),
     (
         "protocol/messages.py",
         "CoordinatorMessage = ",

@@ -7,9 +7,10 @@ import socketserver
 import threading
 from contextlib import contextmanager, suppress
 
-from stickystats.cluster import joining, processes
+from stickystats.cluster import processes
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import OperatorClient
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.provisioning import joining
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import parse_address
 from stickystats.steward import operations as steward

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from stickystats.protocol.roster import get_roster_id
-from stickystats.query.pooled import PooledMechanism, read_mechanism, replace_mechanism
+from stickystats.query.statistics.pooled import PooledMechanism, read_mechanism, replace_mechanism
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.methods import GetDataset
 from stickystats.site.state.commands import UpdatePolicy

@@ -2,9 +2,9 @@
 
 import re
 
-from stickystats.cluster.synthetic import SCHEMA_PATH
-from stickystats.query.schema import parse_schema
-from stickystats.query.statistic_codec import encode_statistic
+from stickystats.demo.synthetic import SCHEMA_PATH
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.codec import encode_statistic
 from tests.support.strategies import canonicalize_statistic
 
 # Any text is a code, so that tests can generate them freely.

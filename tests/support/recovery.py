@@ -4,7 +4,7 @@ import shutil
 import threading
 from contextlib import contextmanager
 
-from stickystats.cluster.status import list_nodes
+from stickystats.cluster.monitoring.status import list_nodes
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 

@@ -1,6 +1,6 @@
 """Builds and verifies store directories."""
 
-from stickystats.store.ingest.load import load_snapshot
+from stickystats.ingest.load import load_snapshot
 from stickystats.store.manifest import StoreMonitor, read_manifest
 from stickystats.store.options import LoadOptions
 

@@ -18,7 +18,7 @@ import pyarrow.parquet as pq
 from hypothesis import strategies as st
 
 from stickystats.query.request import canonicalize_request, decode_request
-from stickystats.query.schema import parse_schema
+from stickystats.query.schema.model import parse_schema
 
 COLUMN_TYPES = ("integer", "decimal", "date", "boolean", "category", "codes")
 CATEGORY_VALUES = ("b", "a", "B", "it's", "x y", "null", "é", "10")

@@ -10,7 +10,7 @@ from stickystats.atlas.code_sets import CodeSetCollector
 from stickystats.atlas.model import Concept, ConceptSetSelection, Range, convert_json
 from stickystats.atlas.omop import DECIMAL_PLACES
 from stickystats.query.errors import InvalidRequest, quote_input
-from stickystats.query.units import MAX_MAGNITUDE, parse_date
+from stickystats.query.schema.units import MAX_MAGNITUDE, parse_date
 
 _OPERATORS = {"lt": "<", "lte": "<=", "eq": "=", "!eq": "<>", "gt": ">", "gte": ">="}
 _ABNORMAL_CONCEPTS = (Concept(4155142), Concept(4155143))  # Abnormally high, and abnormally low.

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from stickystats.query.events.tables import EventSchema, build_event_schema
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema.model import decode_schema
 
 
 class CdmTable(NamedTuple):

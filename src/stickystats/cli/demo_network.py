@@ -8,10 +8,10 @@ import time
 import tomllib
 from pathlib import Path
 
-from stickystats.cli.output import print_release
+from stickystats.cli.common.output import print_release
 from stickystats.client.client import CONFIG_VARIABLE, Client
 from stickystats.client.statistics import Count, Edges, Histogram, Mean, Statistic
-from stickystats.cluster.layout import get_site_names, init_cluster
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
 from stickystats.cluster.network import CLIENT_CONFIG_NAME
 from stickystats.cluster.processes import (
     ClusterError,
@@ -20,8 +20,8 @@ from stickystats.cluster.processes import (
     start_cluster,
     stop_cluster,
 )
-from stickystats.cluster.status import get_cluster_status, list_nodes
-from stickystats.cluster.synthetic import SCHEMA_PATH, get_site_sizes, write_site
+from stickystats.cluster.provisioning.layout import get_site_names, init_cluster
+from stickystats.demo.synthetic import SCHEMA_PATH, get_site_sizes, write_site
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.steward.operations import get_budget, publish_snapshot

@@ -10,23 +10,23 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperCommand, TyperOption
 
-from stickystats.cli.messages import print_error
+from stickystats.cli.common.messages import print_error
 
 # Each module exports a Typer `app`. These become command groups, by name.
 COMMAND_MODULES = {
-    "cluster": "cluster",
-    "network": "network",
-    "node": "node",
-    "site": "site",
-    "schema": "schema",
-    "backup": "backup",
-    "certificates": "certificates",
-    "analyst": "analysts",
-    "derive": "derive",
+    "cluster": "operator.cluster",
+    "network": "operator.network",
+    "node": "operator.node",
+    "site": "steward.site",
+    "schema": "steward.schema",
+    "backup": "operator.backup",
+    "certificates": "operator.certificates",
+    "analyst": "operator.analysts",
+    "derive": "analyst.derive",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("requests", "releases", "demo")
-CLIENT_MODULES = ("requests", "releases", "derive", "analysts")
+TOP_LEVEL_MODULES = ("analyst.requests", "analyst.releases", "demo")
+CLIENT_MODULES = ("analyst.requests", "analyst.releases", "analyst.derive", "operator.analysts")
 
 
 class _StrictCommand(TyperCommand):

@@ -20,9 +20,9 @@ from stickystats.privacy import contrasts, derived
 from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol.results import IntArray, decode_integers
-from stickystats.query.statistic import CasesAxis, EdgesAxis
-from stickystats.query.statistic_codec import decode_statistic
-from stickystats.query.units import EPOCH
+from stickystats.query.schema.units import EPOCH
+from stickystats.query.statistics.codec import decode_statistic
+from stickystats.query.statistics.model import CasesAxis, EdgesAxis
 
 ALL_ROWS_LABEL = "all rows"
 

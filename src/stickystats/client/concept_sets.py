@@ -11,11 +11,11 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from stickystats.ingest.formats.csv_header import HeaderHints
+from stickystats.ingest.formats.files import open_file
+from stickystats.ingest.values.spelling import fold_name
 from stickystats.query.errors import check_limit
 from stickystats.query.limits import MAX_CODE_PATTERNS
-from stickystats.store.ingest.csv_header import HeaderHints
-from stickystats.store.ingest.files import open_file
-from stickystats.store.ingest.spelling import fold_name
 from stickystats.store.options import LoadOptions
 from stickystats.store.source_listing import list_data_files
 

@@ -11,7 +11,7 @@ import msgspec
 
 from stickystats.client.errors import InvalidRequest
 from stickystats.client.resources import Dataset
-from stickystats.query.units import format_units
+from stickystats.query.schema.units import format_units
 
 # An edge within this relative distance of a column's value is that value. See
 # journal/float-edges.md for both limits.

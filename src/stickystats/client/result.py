@@ -12,8 +12,8 @@ from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult, Grouping, Label, Selection
 from stickystats.client.columns import Column, expand_labels, make_unique
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
-from stickystats.query.predicate import format_predicate
-from stickystats.query.predicate_codec import Node, PredicateDecoder
+from stickystats.query.canonical.predicate import format_predicate
+from stickystats.query.canonical.predicate_codec import Node, PredicateDecoder
 
 if TYPE_CHECKING:
     import pandas

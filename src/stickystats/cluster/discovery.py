@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
+from stickystats.filesystem.presence import is_present, list_matches
 from stickystats.runtime.config import GROUP_CONFIG_NAME
-from stickystats.store.presence import is_present, list_matches
 
 
 def find_config_files(directory: Path, name: str, max_depth: int) -> list[Path]:

@@ -16,26 +16,34 @@ import msgspec
 import tomli_w
 import uvloop
 
-from stickystats.cluster.groups import (
+from stickystats.cluster.monitoring.status import get_running_addresses, list_local_nodes
+from stickystats.cluster.provisioning.groups import (
     AUTHORITY_NAME,
     create_coordinator_directory,
     write_genesis,
 )
-from stickystats.cluster.placement import PORTS_PER_COORDINATOR, Placement, check_replica_count
-from stickystats.cluster.staging import stage_directory
-from stickystats.cluster.status import get_running_addresses, list_local_nodes
+from stickystats.cluster.provisioning.placement import (
+    PORTS_PER_COORDINATOR,
+    Placement,
+    check_replica_count,
+)
+from stickystats.cluster.provisioning.staging import stage_directory
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.overview import DESCRIBE_METHOD, DatasetOverview, NetworkOverview
-from stickystats.coordinator.state.sites import check_site_name
-from stickystats.coordinator.state.tokens import create_token, hash_token
+from stickystats.coordinator.state.registry.overview import (
+    DESCRIBE_METHOD,
+    DatasetOverview,
+    NetworkOverview,
+)
+from stickystats.coordinator.state.registry.sites import check_site_name
+from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
 from stickystats.protocol.messages import encode
-from stickystats.protocol.recovery import POLL_INTERVAL_S, REPAIR_METHOD, RepairReport
+from stickystats.protocol.repair_messages import POLL_INTERVAL_S, REPAIR_METHOD, RepairReport
 from stickystats.protocol.roster import LINEAGE_SIZE_BYTES
 from stickystats.protocol.times import format_time
-from stickystats.query.form_version import create_lineage
-from stickystats.query.schema import Schema, encode_schema
+from stickystats.query.canonical.form_version import create_lineage
+from stickystats.query.schema.model import Schema, encode_schema
 from stickystats.runtime.config import ConfigError, GroupConfig, load_group_config
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import create_authority, issue_certificate

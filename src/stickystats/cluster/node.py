@@ -23,6 +23,7 @@ import msgspec
 import uvloop
 
 from stickystats.consensus.errors import DamagedState, RestartRequired, UnsupportedFormat
+from stickystats.filesystem.presence import is_present, list_matches
 from stickystats.runtime.config import (
     ConfigError,
     NodeConfig,
@@ -37,7 +38,6 @@ from stickystats.runtime.net.connection import create_tls_context
 from stickystats.runtime.net.revocations import LIST_SUFFIX, check_file_content
 from stickystats.runtime.scheduling import disable_wakeup_preemption
 from stickystats.runtime.tasks import set_callback_error_handler
-from stickystats.store.presence import is_present, list_matches
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -124,7 +124,7 @@ def _replace_foreign_witness(config_path: Path, config: NodeConfig) -> NodeConfi
     is_foreign = is_present(path) and path.stat().st_uid != user_id
     if not is_foreign or config_path.stat().st_uid != user_id:
         return config
-    from stickystats.cluster.groups import create_witness_path
+    from stickystats.cluster.provisioning.groups import create_witness_path
 
     new_path = create_witness_path(config.name, path.parent)
     write_config(config_path, config := msgspec.structs.replace(config, witness_path=new_path))

@@ -12,9 +12,7 @@ from pathlib import Path
 
 import uvloop
 
-from stickystats.cluster.node import get_node_command, get_node_pid
-from stickystats.cluster.ports import can_bind
-from stickystats.cluster.status import (
+from stickystats.cluster.monitoring.status import (
     Node,
     NodeStatus,
     StatusClient,
@@ -23,6 +21,8 @@ from stickystats.cluster.status import (
     list_members,
     list_nodes,
 )
+from stickystats.cluster.node import get_node_command, get_node_pid
+from stickystats.cluster.provisioning.ports import can_bind
 
 START_TIMEOUT_S = 120.0
 START_TIMEOUT_PER_NODE_S = 1.0

@@ -9,10 +9,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from stickystats.cluster.node import get_node_pid
-from stickystats.cluster.ports import can_bind
-from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError, select_nodes, spawn_node
-from stickystats.cluster.status import (
+from stickystats.cluster.monitoring.status import (
     Node,
     NodeStatus,
     StatusClient,
@@ -20,6 +17,9 @@ from stickystats.cluster.status import (
     get_member_pid,
     list_members,
 )
+from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError, select_nodes, spawn_node
+from stickystats.cluster.provisioning.ports import can_bind
 from stickystats.consensus.errors import describe_unsupported_version
 from stickystats.runtime.interpreter import IMPORT_TIMEOUT_S, request_own_interpreter
 from stickystats.runtime.net.rpc import RpcUnavailable

@@ -8,9 +8,9 @@ from typing import NamedTuple
 import msgspec
 import uvloop
 
+from stickystats.cluster.monitoring.status import Node, NodeStatus, StatusClient, list_members
 from stickystats.cluster.processes import select_nodes
 from stickystats.cluster.restart import wait_for_boot
-from stickystats.cluster.status import Node, NodeStatus, StatusClient, list_members
 from stickystats.runtime.commitments import (
     CHECK_METHOD,
     DISCARD_METHOD,

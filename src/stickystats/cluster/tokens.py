@@ -8,16 +8,19 @@ from typing import Any
 import tomli_w
 from msgspec.structs import replace
 
+from stickystats.cluster.monitoring.status import (
+    get_cluster_status,
+    list_members_with_running_addresses,
+)
 from stickystats.cluster.network import OperatorClient
-from stickystats.cluster.status import get_cluster_status, list_members_with_running_addresses
 from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
-from stickystats.coordinator.state.tokens import create_token, hash_token
+from stickystats.coordinator.state.registry.tokens import create_token, hash_token
+from stickystats.filesystem.presence import is_present
 from stickystats.protocol.state_format import decode_state, encode_state
 from stickystats.runtime.files import open_private_file
 from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
-from stickystats.store.presence import is_present
 
 
 def reset_token(directory: Path, name: str, client_config_path: Path | None = None) -> str:

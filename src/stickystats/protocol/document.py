@@ -36,8 +36,8 @@ from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.seal import InvalidReply, get_signed_message, split_signed_values
 from stickystats.protocol.signatures import verify_signatures
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
-from stickystats.query.statistic import Statistic
-from stickystats.query.statistic_codec import decode_without_filter
+from stickystats.query.statistics.codec import decode_without_filter
+from stickystats.query.statistics.model import Statistic
 
 DOCUMENT_FORMAT = 1
 POOLED_DOCUMENT_FORMAT = 2

@@ -22,9 +22,9 @@ from stickystats.protocol.results import IntArray, decode_integers, plan_result
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import InvalidReply
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.pooled import check_mechanisms
-from stickystats.query.statistic import Statistic
-from stickystats.query.statistic_codec import decode_statistic
+from stickystats.query.statistics.codec import decode_statistic
+from stickystats.query.statistics.model import Statistic
+from stickystats.query.statistics.pooled import check_mechanisms
 
 
 class _SiteValues(msgspec.Struct):

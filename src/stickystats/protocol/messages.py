@@ -164,7 +164,8 @@ class DatasetOffer(Message, frozen=True):
 class Restriction(Message, frozen=True):
     """The statistics that `sites` draw for a release, since their snapshots have an older schema.
 
-    Each id is that of a definition, or of its restriction to that schema; see `query.restriction`.
+    Each id is that of a definition, or of its restriction to that schema; see
+    `query.statistics.restriction`.
     """
 
     sites: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_MEMBERS)]

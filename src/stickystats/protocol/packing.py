@@ -12,7 +12,7 @@ import numpy as np
 
 from stickystats.privacy.noise import get_distribution
 from stickystats.protocol._packing import pack_values, unpack_rows
-from stickystats.query.statistic import Statistic
+from stickystats.query.statistics.model import Statistic
 
 __all__ = ["encode_reply_values", "get_packed_size", "pack_values", "unpack_rows", "unpack_values"]
 

@@ -18,8 +18,8 @@ from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.privacy.tails import get_sum_margin
 from stickystats.protocol._numbers import format_objects, format_rows
 from stickystats.protocol.parallel import map_in_threads, split_sites, start_task
-from stickystats.query.description import get_axis_labels
-from stickystats.query.statistic import Measure, Statistic
+from stickystats.query.statistics.description import get_axis_labels
+from stickystats.query.statistics.model import Measure, Statistic
 
 IntArray = NDArray[np.int64]
 

@@ -9,7 +9,12 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 
 from stickystats.privacy.amounts import AMOUNT_SCALE, Cost, Unit, parse_amount
-from stickystats.query.conditions import PredicateBuilder
+from stickystats.query.canonical.conditions import PredicateBuilder
+from stickystats.query.canonical.filters import NO_FILTER, FilterEncoder
+from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION
+from stickystats.query.canonical.normal_form import Normalizer
+from stickystats.query.canonical.predicate import TRUE, Predicate, count_nodes
+from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import (
     ExpressionTooLong,
     InvalidRequest,
@@ -21,8 +26,6 @@ from stickystats.query.errors import (
     read_object,
     suggest_name,
 )
-from stickystats.query.filters import NO_FILTER, FilterEncoder
-from stickystats.query.form_version import ORIGINAL_FORM_VERSION
 from stickystats.query.limits import (
     MAX_AXES,
     MAX_BODY_BYTES,
@@ -37,14 +40,11 @@ from stickystats.query.limits import (
     MAX_REQUEST_DEFINITION_BYTES,
     MAX_STATISTICS,
 )
-from stickystats.query.margins import resolve_cost
-from stickystats.query.normal_form import Normalizer
-from stickystats.query.parser import Expression, parse_where
-from stickystats.query.pooled import PooledMechanism
-from stickystats.query.predicate import TRUE, Predicate, count_nodes
-from stickystats.query.schema import Column, Schema
-from stickystats.query.simplify import Simplifier
-from stickystats.query.statistic import (
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.schema.units import BOOLEAN_VALUES, convert_to_units, format_units
+from stickystats.query.statistics.codec import decode_statistic, encode_with_filter
+from stickystats.query.statistics.margins import resolve_cost
+from stickystats.query.statistics.model import (
     COST_DECIMAL_PLACES,
     Axis,
     CasesAxis,
@@ -55,10 +55,10 @@ from stickystats.query.statistic import (
     ValuesAxis,
     check_invariants,
 )
-from stickystats.query.statistic_codec import decode_statistic, encode_with_filter
-from stickystats.query.tokens import check_where_size
-from stickystats.query.units import BOOLEAN_VALUES, convert_to_units, format_units
-from stickystats.query.work import check_scan_work
+from stickystats.query.statistics.pooled import PooledMechanism
+from stickystats.query.statistics.work import check_scan_work
+from stickystats.query.syntax.parser import Expression, parse_where
+from stickystats.query.syntax.tokens import check_where_size
 
 _KINDS = get_args(Kind)
 _COUNT_FIELDS = ("kind", "where", "by", "epsilon", "rho", "margin")

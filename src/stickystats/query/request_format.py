@@ -4,10 +4,10 @@ from functools import partial
 from typing import Any
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.query.compact_format import format_compact_leaf, format_terse_leaf
-from stickystats.query.predicate import TRUE, LeafFormatter, format_predicate
-from stickystats.query.schema import Schema
-from stickystats.query.statistic import (
+from stickystats.query.canonical.compact_format import format_compact_leaf, format_terse_leaf
+from stickystats.query.canonical.predicate import TRUE, LeafFormatter, format_predicate
+from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.model import (
     Axis,
     CasesAxis,
     EdgesAxis,

@@ -9,8 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
-from stickystats.store.manifest import sync_path
-from stickystats.store.presence import is_present
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.presence import is_present
 
 
 def inherit_group_owner(file: int | Path, parent: Path) -> None:

@@ -23,6 +23,7 @@ from stickystats.consensus.errors import (
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
+from stickystats.filesystem.presence import is_present
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.dispute_marker import DisputeMarker
 from stickystats.runtime.files import write_private_file
@@ -41,7 +42,6 @@ from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
 from stickystats.runtime.tasks import TaskOwner
 from stickystats.runtime.watchdog import BUSY_METHOD, Watchdog
-from stickystats.store.presence import is_present
 from stickystats.versions import PACKAGE_VERSION
 
 logger = logging.getLogger(__name__)

@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 
 
 class Sample(NamedTuple):
-    """One value of a metric that `cluster.metrics` defines."""
+    """One value of a metric that `cluster.monitoring.metrics` defines."""
 
     name: str
     value: float

@@ -11,6 +11,8 @@ from pathlib import Path
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.segments import decode_batches
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.presence import is_present
 from stickystats.runtime.files import copy_private_file
 from stickystats.runtime.records.database import (
     DATABASE_NAME,
@@ -19,8 +21,6 @@ from stickystats.runtime.records.database import (
     RecordDatabase,
 )
 from stickystats.runtime.segment_files import SEGMENT_SUFFIX, create_directory, list_set_aside_files
-from stickystats.store.manifest import sync_path
-from stickystats.store.presence import is_present
 
 LOG_DIRECTORY_NAME = "log"
 DAMAGED_DIRECTORY_NAME = "damaged"

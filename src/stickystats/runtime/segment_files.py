@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 
 from stickystats.consensus.errors import DamagedState
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.runtime._log_writer import LogWriter
 from stickystats.runtime.files import read_with_retry
-from stickystats.store.manifest import sync_path
-from stickystats.store.page_cache import evict_cached_pages
 
 SEGMENT_SUFFIX = ".log"
 # A write into zero-filled blocks changes no metadata, so its sync needs no journal commit.

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from stickystats.protocol.times import format_time
-from stickystats.query.description import describe_statistic
 from stickystats.query.identity import list_drawn_ids
-from stickystats.query.statistic_codec import decode_statistic
+from stickystats.query.statistics.codec import decode_statistic
+from stickystats.query.statistics.description import describe_statistic
 from stickystats.site.server.audit_server import (
     GetAuditHead,
     ReadAudit,

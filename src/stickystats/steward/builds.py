@@ -13,12 +13,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from stickystats.filesystem.durability import sync_path
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.builds import BUILD_DIRECTORY_PREFIX, list_local_builds
 from stickystats.site.server.methods import Build, RecordBuild, WaitForEvent
 from stickystats.site.state.commands import AnnounceBuild
 from stickystats.steward.client import StewardClient
-from stickystats.store.manifest import sync_path
 
 RECORD_TIMEOUT_S = 1.0
 TOMBSTONE_PREFIX = ".erased"

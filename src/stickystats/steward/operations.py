@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from stickystats.privacy.amounts import Cost, format_amount
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema.model import decode_schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
@@ -32,7 +32,7 @@ from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manif
 from stickystats.store.options import LoadOptions, ProgressCallback
 
 if TYPE_CHECKING:
-    from stickystats.store.ingest.load import LoadReport
+    from stickystats.ingest.load import LoadReport
 
 MIN_REFRESH_ROW_SHARE = 0.5
 
@@ -77,7 +77,7 @@ def publish_snapshot(
     An earlier snapshot whose rows were lost only gets them back, unless `makes_current` is set.
     With `retire_previous` alone, it raises ValueError.
     """
-    from stickystats.store.ingest.load import load_snapshot  # Only loading needs Arrow.
+    from stickystats.ingest.load import load_snapshot  # Only loading needs Arrow.
 
     check_snapshot_id(snapshot)
     as_of = None if as_of is None else _normalize_date(as_of)
@@ -154,7 +154,7 @@ def validate_snapshot(
     on_load_progress: ProgressCallback | None = None,
 ) -> "LoadReport":
     """Check `sources` against the latest schema version that the site has approved."""
-    from stickystats.store.ingest.load import validate_sources
+    from stickystats.ingest.load import validate_sources
 
     schema = decode_schema(get_dataset_status(site_directory, dataset, timeout_s).schemas[-1])
     with (

@@ -19,7 +19,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_draw_id, list_drawn_ids
-from stickystats.query.pricing import get_definition_cost
+from stickystats.query.statistics.pricing import get_definition_cost
 from stickystats.site.server.audit_server import GetAuditHead
 from stickystats.site.server.history_server import GetLocalState, LocalState, ReadHistory
 from stickystats.site.state.audit import decode_audit_event

@@ -15,7 +15,7 @@ from stickystats.protocol.messages import (
 )
 from stickystats.protocol.policy import get_policy_fields
 from stickystats.protocol.roster import get_roster_id
-from stickystats.query.schema import decode_schema, is_schema_subset
+from stickystats.query.schema.model import decode_schema, is_schema_subset
 from stickystats.site.server.builds import UNKNOWN_BUILDS
 from stickystats.site.server.history_server import GetLocalState
 from stickystats.site.state import commands

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stickystats.query.schema import Column
+from stickystats.query.schema.model import Column
 
 
 def get_null_ordinal(column: Column) -> int:

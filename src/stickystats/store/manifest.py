@@ -1,12 +1,11 @@
 """A store's manifest: its schema, fingerprint and file checksums."""
 
 import hashlib
-import os
 from pathlib import Path
 
 import msgspec
 
-from stickystats.query.schema import Schema, decode_schema, encode_schema
+from stickystats.query.schema.model import Schema, decode_schema, encode_schema
 from stickystats.store.source_files import FileMonitor, StatSignature, hash_file
 
 STORE_FORMAT = 4
@@ -134,14 +133,6 @@ def write_manifest(
     for path in directory.iterdir():
         path.chmod(0o600)
     return manifest
-
-
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class StoreMonitor:

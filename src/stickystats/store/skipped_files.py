@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
+from stickystats.filesystem.presence import is_present
 from stickystats.protocol.source_file import SourceFile
-from stickystats.store.presence import is_present
 
 BACKUP_SUFFIXES = (".bak", ".old", ".orig", "~")
 MAX_NOTE_BYTES = 64 << 10

@@ -13,10 +13,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
 from stickystats.store.mounts import MountTable
-from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.source_listing import (
     find_new_file,
     list_data_files,

@@ -16,9 +16,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from stickystats.filesystem.presence import is_present, list_matches
 from stickystats.protocol.source_file import SourceFile
 from stickystats.store.options import LoadError
-from stickystats.store.presence import is_present, list_matches
 from stickystats.store.skipped_files import (
     BACKUP_SUFFIXES,
     SkipRules,

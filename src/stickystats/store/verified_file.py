@@ -9,8 +9,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.store.manifest import DamagedStore, Manifest
-from stickystats.store.page_cache import evict_cached_pages
 
 _READ_SIZE_BYTES = 1 << 20
 

@@ -11,7 +11,7 @@ from stickystats.coordinator.api.front_end import bodies
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.query.request import Pooling
-from stickystats.query.schema import encode_schema
+from stickystats.query.schema.model import encode_schema
 from tests.support.query import PATIENTS
 
 CONTEXT = (encode_schema(PATIENTS), Pooling("rho", 1))

@@ -14,10 +14,10 @@ from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.server import search_index
 from stickystats.coordinator.server.search import Search, canonicalize_filter
 from stickystats.coordinator.state.archive import CatalogueEntry
-from stickystats.query.form_version import CURRENT_FORM_VERSION
-from stickystats.query.schema import encode_schema
-from stickystats.query.statistic_codec import encode_statistic
-from tests.query.test_normal_form import create_schema, normalize_where
+from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
+from stickystats.query.schema.model import encode_schema
+from stickystats.query.statistics.codec import encode_statistic
+from tests.query.canonical.test_normal_form import create_schema, normalize_where
 from tests.support.query import build_definition
 
 COMMON, RARE = build_definition(where="age > 1"), build_definition(where="smoker")

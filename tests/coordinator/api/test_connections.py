@@ -12,7 +12,7 @@ import uvloop
 from stickystats.coordinator.api.front_end import listener, server
 from stickystats.coordinator.api.front_end.application import RequestForwarder, create_application
 from stickystats.coordinator.api.messages import ApiRequest, ApiResponse
-from stickystats.coordinator.state.tokens import hash_token
+from stickystats.coordinator.state.registry.tokens import hash_token
 from stickystats.runtime.net import unauthenticated
 
 TIMEOUT_S = 60

@@ -7,9 +7,9 @@ from stickystats.coordinator.api.endpoints.estimates import create_estimate
 from stickystats.coordinator.server.search import Search, canonicalize_filter
 from stickystats.coordinator.server.summaries import Forecast, summarize_release
 from stickystats.coordinator.state import commands
-from stickystats.query.form_version import CURRENT_FORM_VERSION
+from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.schema import encode_schema
+from stickystats.query.schema.model import encode_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support import coordinator_log
 from tests.support.coordinator_log import SITES, CoordinatorLog, create_schema

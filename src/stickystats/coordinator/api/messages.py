@@ -6,11 +6,11 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from stickystats.coordinator.server.canonicalization import CanonicalRequest
+from stickystats.coordinator.state.admission.idempotency import get_request_digest
 from stickystats.coordinator.state.commands import Call
-from stickystats.coordinator.state.idempotency import get_request_digest
 from stickystats.query.identity import get_release_id
-from stickystats.query.pooled import read_mechanism
 from stickystats.query.request import Pooling
+from stickystats.query.statistics.pooled import read_mechanism
 
 # A larger document is read with `ReadDocument`, once for all the clients that are receiving it.
 MAX_INLINE_DOCUMENT_BYTES = 128 << 10

@@ -16,11 +16,11 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 
 from stickystats.coordinator.api.authentication import Caller
-from stickystats.coordinator.state.machine import CoordinatorMachine
-from stickystats.coordinator.state.open_requests import (
+from stickystats.coordinator.state.admission.open_requests import (
     MAX_OPEN_REQUESTS_PER_ANALYST,
     SHARED_OPEN_REQUESTS,
 )
+from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol.messages import Refusal
 
 MIN_RUNNING_CAPACITY = 1024

@@ -24,16 +24,16 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_body,
     canonicalize_bounded,
 )
+from stickystats.coordinator.state.accounting.restrictions import list_older_schemas
 from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, get_source_digest
-from stickystats.coordinator.state.restrictions import list_older_schemas
-from stickystats.query.code_declarations import get_request_schema
+from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
-from stickystats.query.form_version import get_form_version
-from stickystats.query.pooled import PooledMechanism
 from stickystats.query.request import Pooling, decode_request
-from stickystats.query.restriction import has_category, restrict_definitions
+from stickystats.query.schema.code_declarations import get_request_schema
+from stickystats.query.statistics.pooled import PooledMechanism
+from stickystats.query.statistics.restriction import has_category, restrict_definitions
 
 
 class _Target(msgspec.Struct):

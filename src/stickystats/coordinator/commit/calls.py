@@ -1,13 +1,13 @@
 """Creates the body of each call from the attempts of a batch."""
 
+from stickystats.coordinator.commit.assembly.reply_sizes import ReplySizes
 from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.coordinator.commit.backlog import Backlog
 from stickystats.coordinator.commit.links import Links
-from stickystats.coordinator.commit.reply_sizes import ReplySizes
+from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
-from stickystats.coordinator.state.schemas import get_schema_versions
+from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.protocol import messages
 from stickystats.protocol.schema_transfer import get_schema_digest
 

@@ -9,9 +9,10 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group, Peer
-from stickystats.coordinator.commit import assembly, collection
+from stickystats.coordinator.commit.assembly import assignment as assembly
+from stickystats.coordinator.commit.assembly import collection
+from stickystats.coordinator.commit.assembly.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.driver import Driver
-from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.history import (
     MAX_PENDING_QUERIES_PER_SITE,
     read_history,
@@ -20,18 +21,18 @@ from stickystats.coordinator.commit.history import (
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller
+from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.coordinator.commit.signatures import Signer
-from stickystats.coordinator.commit.slices import SliceCall, SliceCaller, SliceReplies
 from stickystats.coordinator.commit.submissions import Submissions
 from stickystats.coordinator.recovery.machine import RecoveryMachine
 from stickystats.coordinator.recovery.repair.run import LeaderServices
 from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
+from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.drops import settlement
-from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
-from stickystats.coordinator.state.revocations import select_lost_ids
+from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode

@@ -11,21 +11,21 @@ from collections.abc import Callable, Iterable
 from functools import lru_cache
 
 from stickystats.consensus.interface import Peer
-from stickystats.coordinator.commit.assembly import Assemblies
+from stickystats.coordinator.commit.assembly.assignment import Assemblies
 from stickystats.coordinator.commit.attempts import (
     Attempt,
     Event,
     assign_vote_signatures,
     combine_refusals,
 )
-from stickystats.coordinator.commit.backlog import Backlog
-from stickystats.coordinator.commit.batching import Batcher, BatchInterval, split_by_size
 from stickystats.coordinator.commit.calls import CallBuilder
-from stickystats.coordinator.commit.followers import Followers, should_leader_assemble
 from stickystats.coordinator.commit.links import Link, Links
 from stickystats.coordinator.commit.publisher import Publisher
 from stickystats.coordinator.commit.rounds import Caller, Round
-from stickystats.coordinator.commit.scheduler import Scheduler, is_heavy
+from stickystats.coordinator.commit.scheduling.backlog import Backlog
+from stickystats.coordinator.commit.scheduling.batching import Batcher, BatchInterval, split_by_size
+from stickystats.coordinator.commit.scheduling.followers import Followers, should_leader_assemble
+from stickystats.coordinator.commit.scheduling.scheduler import Scheduler, is_heavy
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.state.commands import Publish, Refuse
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -34,7 +34,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.policy import is_requester_refusal
 from stickystats.protocol.seal import get_reply_size
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 
 # A site can cause these events again and again, so their attempts wait, and are then regrouped.
 RETRY_EVENTS = ("postponed", "site_down", "vote_lost", "reply_invalid", "in_doubt")

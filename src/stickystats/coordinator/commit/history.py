@@ -7,7 +7,10 @@ from itertools import pairwise
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
-from stickystats.coordinator.state.schemas import find_schema_content, list_approved_digests
+from stickystats.coordinator.state.registry.schemas import (
+    find_schema_content,
+    list_approved_digests,
+)
 from stickystats.protocol.messages import (
     ChargedStatistics,
     DatasetOffer,

@@ -15,10 +15,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from stickystats.consensus.interface import Peer
+from stickystats.coordinator.commit.assembly.slices import SiteCall, SliceCall
 from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.coordinator.commit.followers import Followers
 from stickystats.coordinator.commit.links import CallOutbox, Link, Links
-from stickystats.coordinator.commit.slices import SiteCall, SliceCall
+from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.protocol import messages
 from stickystats.protocol.messages import CallBody, LogPosition, Position
 

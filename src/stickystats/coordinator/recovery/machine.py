@@ -10,12 +10,12 @@ from stickystats.coordinator.recovery.repair.registry import (
     record_networks,
 )
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.open_requests import Observer
 from stickystats.coordinator.state.legacy import repair as legacy_repair
 from stickystats.coordinator.state.legacy import rollback as legacy_rollback
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
 from stickystats.coordinator.state.numbering import is_override_unrecorded
-from stickystats.coordinator.state.open_requests import Observer
 
 
 class RecoveryMachine(CoordinatorMachine):

@@ -6,7 +6,7 @@ from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery.machine import RecoveryMachine
 from stickystats.coordinator.state.commands import AnyEntry, ConfirmSite, StartEpoch
-from stickystats.coordinator.state.revocations import select_lost_ids
+from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol.messages import LogPosition, Status, encode
 
 

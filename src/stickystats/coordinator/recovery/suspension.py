@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from stickystats.coordinator.state.commands import ConfirmSites, RemoveSite
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
-from stickystats.coordinator.state.revocations import track_revocations
-from stickystats.coordinator.state.sites import remove_site
+from stickystats.coordinator.state.registry.revocations import track_revocations
+from stickystats.coordinator.state.registry.sites import remove_site
 
 
 def record_rollback(state: CoordinatorState) -> None:

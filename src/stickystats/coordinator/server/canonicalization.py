@@ -23,8 +23,8 @@ from stickystats.query.request import (
     define_statistics,
     read_expected_count,
 )
-from stickystats.query.schema import decode_cached_schema
-from stickystats.query.statistic import get_columns
+from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.statistics.model import get_columns
 from stickystats.runtime.memory import pause_garbage_collection
 from stickystats.versions import get_required_version
 

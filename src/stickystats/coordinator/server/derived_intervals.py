@@ -11,8 +11,8 @@ from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.protocol.roster import MAX_MEMBERS
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.statistic import CasesAxis, Statistic
-from stickystats.query.statistic_codec import decode_without_filter
+from stickystats.query.statistics.codec import decode_without_filter
+from stickystats.query.statistics.model import CasesAxis, Statistic
 
 _Sum = Annotated[float, msgspec.Meta(ge=-(2.0**63), le=2.0**63)]
 

@@ -13,8 +13,8 @@ from stickystats.coordinator.recovery.cold_start import list_awaited_sites
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.server.assembly import Assembler
+from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.privacy.amounts import parse_amount
 from stickystats.runtime.host import Host, get_monotonic_ms
 from stickystats.runtime.operations import Sample, list_budget_samples

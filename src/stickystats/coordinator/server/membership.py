@@ -6,10 +6,10 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import RedeemInvitation
-from stickystats.coordinator.state.overview import DESCRIBE_METHOD, describe_network
+from stickystats.coordinator.state.registry.overview import DESCRIBE_METHOD, describe_network
 from stickystats.protocol.joining import JoinRequest, JoinResponse
 from stickystats.protocol.messages import encode
-from stickystats.protocol.recovery import REPAIR_METHOD
+from stickystats.protocol.repair_messages import REPAIR_METHOD
 from stickystats.runtime.host import get_monotonic_ms
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.joining import JoinServer

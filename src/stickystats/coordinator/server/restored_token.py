@@ -10,9 +10,9 @@ from pathlib import Path
 from stickystats.coordinator.api.backend import RECOVERY_POLL_INTERVAL_S, Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.commands import decode_genesis
-from stickystats.coordinator.state.tokens import RESTORED_TOKEN_NAME
-from stickystats.store.manifest import sync_path
-from stickystats.store.presence import is_present
+from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.presence import is_present
 
 
 async def confirm_restored_token(backend: Backend, data_directory: Path) -> None:

@@ -7,16 +7,27 @@ from hashlib import blake2b
 import msgspec
 from msgspec.structs import replace
 
-from stickystats.query.conditions import PredicateBuilder
+from stickystats.query.canonical.conditions import PredicateBuilder
+from stickystats.query.canonical.implication import (
+    fits_truth_table,
+    implies_condition,
+    project_predicate,
+)
+from stickystats.query.canonical.normal_form import Normalizer
+from stickystats.query.canonical.predicate import (
+    TRUE,
+    And,
+    Or,
+    Predicate,
+    format_predicate,
+    iterate_leaves,
+)
+from stickystats.query.canonical.predicate_codec import PredicateDecoder, encode_where
+from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.implication import fits_truth_table, implies_condition, project_predicate
-from stickystats.query.normal_form import Normalizer
-from stickystats.query.parser import parse_where
-from stickystats.query.predicate import TRUE, And, Or, Predicate, format_predicate, iterate_leaves
-from stickystats.query.predicate_codec import PredicateDecoder, encode_where
-from stickystats.query.schema import Schema, decode_schema
-from stickystats.query.simplify import Simplifier
-from stickystats.query.statistic import Statistic
+from stickystats.query.schema.model import Schema, decode_schema
+from stickystats.query.statistics.model import Statistic
+from stickystats.query.syntax.parser import parse_where
 
 # A truth table's work is `_TABLE_WORK` plus the encoded size of its two predicates.
 _TABLE_WORK = 256

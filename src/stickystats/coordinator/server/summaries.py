@@ -13,15 +13,15 @@ from stickystats.coordinator.server.search import (
 )
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount
-from stickystats.query.description import describe_statistic
-from stickystats.query.empty_cells import EmptyCellFinder
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES
-from stickystats.query.margins import get_margin
 from stickystats.query.request_format import format_statistic
-from stickystats.query.schema import decode_cached_schema
-from stickystats.query.statistic_codec import decode_statistic
-from stickystats.query.warnings import StatisticWarning, iterate_warnings
+from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.statistics.codec import decode_statistic
+from stickystats.query.statistics.description import describe_statistic
+from stickystats.query.statistics.empty_cells import EmptyCellFinder
+from stickystats.query.statistics.margins import get_margin
+from stickystats.query.statistics.warnings import StatisticWarning, iterate_warnings
 
 MAX_DESCRIPTION_LENGTH = 1000
 _KEPT_LENGTH = 250

@@ -6,7 +6,10 @@ from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
-from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state.admission.idempotency import bind_idempotency_key
+from stickystats.coordinator.state.admission.open_requests import Observer
+from stickystats.coordinator.state.admission.requests import Admission
+from stickystats.coordinator.state.admission.saved_release_lookup import index_legacy_releases
 from stickystats.coordinator.state.archive import (
     Archive,
     ClosedRelease,
@@ -16,8 +19,6 @@ from stickystats.coordinator.state.archive import (
 )
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
 from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
-from stickystats.coordinator.state.earlier import index_legacy_releases
-from stickystats.coordinator.state.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.legacy.admission import LegacyAdmission
 from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
 from stickystats.coordinator.state.legacy.upgrade import upgrade_to_rules_1, upgrade_to_rules_2
@@ -28,8 +29,7 @@ from stickystats.coordinator.state.model import (
     Request,
     Session,
 )
-from stickystats.coordinator.state.open_requests import Observer
-from stickystats.coordinator.state.registry import Registry
+from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 

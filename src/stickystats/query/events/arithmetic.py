@@ -16,7 +16,7 @@ from stickystats.query.events.value_types import (
     check_magnitude,
     require_type,
 )
-from stickystats.query.units import MAX_SCALE, round_to_units
+from stickystats.query.schema.units import MAX_SCALE, round_to_units
 
 
 class Combination(NamedTuple):

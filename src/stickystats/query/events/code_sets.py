@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stickystats.query.code_patterns import parse_code_patterns
+from stickystats.query.canonical.code_patterns import parse_code_patterns
+from stickystats.query.canonical.sets import build_code_set
 from stickystats.query.errors import (
     InvalidRequest,
     call_at,
@@ -20,8 +21,7 @@ from stickystats.query.events.expansion import Expander, Expansion, SetExpressio
 from stickystats.query.events.operations import CodeSet
 from stickystats.query.events.tables import check_names
 from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
-from stickystats.query.schema import Column
-from stickystats.query.sets import build_code_set
+from stickystats.query.schema.model import Column
 
 _NESTED_FIELDS = ("codes", "descendants", "mapped", "exclude")
 

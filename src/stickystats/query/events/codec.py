@@ -11,13 +11,13 @@ from typing import Annotated
 
 import msgspec
 
+from stickystats.query.canonical.predicate_codec import NOT_CANONICAL
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, prefix_error
 from stickystats.query.events import operations as ops
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.work import check_event_work
 from stickystats.query.limits import MAX_DEFINITION_BYTES
-from stickystats.query.predicate_codec import NOT_CANONICAL
 
 FORM_VERSION = 1
 

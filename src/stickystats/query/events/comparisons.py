@@ -5,13 +5,20 @@ from decimal import Decimal
 
 from msgspec.structs import replace
 
-from stickystats.query.comparisons import (
+from stickystats.query.canonical.comparisons import (
     Condition,
     Value,
     build_comparison,
     build_constant,
     build_membership_test,
     build_null_test,
+)
+from stickystats.query.canonical.predicate import And, RangeSet
+from stickystats.query.canonical.sets import (
+    build_code_set,
+    build_range_set,
+    complement_leaf,
+    complement_values,
 )
 from stickystats.query.errors import InvalidRequest, quote_input
 from stickystats.query.events import operations as ops
@@ -25,14 +32,7 @@ from stickystats.query.events.code_sets import CodeSetResolver, SetRequest
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.predicates import Logical, PredicateConverter
 from stickystats.query.events.value_types import ORDERED_TYPES, are_compatible, merge_types
-from stickystats.query.predicate import And, RangeSet
-from stickystats.query.schema import Column
-from stickystats.query.sets import (
-    build_code_set,
-    build_range_set,
-    complement_leaf,
-    complement_values,
-)
+from stickystats.query.schema.model import Column
 
 # A longer list is tested as a whole, and is not merged with others. Changing it changes identities.
 _MAX_MERGED_PATTERNS = 2000

@@ -13,7 +13,8 @@ from decimal import Decimal
 from functools import partial
 from typing import Any, TypeVar
 
-from stickystats.query.comparisons import Value
+from stickystats.query.canonical.comparisons import Value
+from stickystats.query.canonical.predicate import Predicate
 from stickystats.query.errors import InvalidRequest, call_at, quote_input, suggest_name
 from stickystats.query.events import operations as ops
 from stickystats.query.events.arithmetic import build_product, build_quotient, build_sum
@@ -28,8 +29,7 @@ from stickystats.query.events.tables import DATE_COLUMNS, check_names
 from stickystats.query.events.terms import Term, TermBuilder
 from stickystats.query.events.value_types import merge_types, require_type
 from stickystats.query.limits import CANONICALIZATION_STEPS_PER_BYTE, MAX_CANONICALIZATION_STEPS
-from stickystats.query.predicate import Predicate
-from stickystats.query.units import parse_date
+from stickystats.query.schema.units import parse_date
 
 _STEPS_PER_SYNTAX_NODE = 5
 # The parameters of each function. "..." repeats the one before it.

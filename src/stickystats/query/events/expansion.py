@@ -6,13 +6,13 @@ from itertools import islice, pairwise
 
 import msgspec
 
+from stickystats.query.canonical.predicate_codec import check_ascending
+from stickystats.query.canonical.sets import build_code_set
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit
 from stickystats.query.events import limits
 from stickystats.query.events.vocabulary import Vocabulary
 from stickystats.query.identity import hash_fields
 from stickystats.query.limits import MAX_CODE_LENGTH
-from stickystats.query.predicate_codec import check_ascending
-from stickystats.query.sets import build_code_set
 
 # No code contains NUL, and UTF-8 contains neither 0xFE nor 0xFF.
 _AFTER_CODE, _SEPARATOR, _AFTER_PREFIX = b"\0", b"\xfe", b"\xff"

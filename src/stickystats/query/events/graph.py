@@ -5,6 +5,7 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import replace
 
+from stickystats.query.canonical.predicate_codec import check_ascending
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit
 from stickystats.query.events import limits
 from stickystats.query.events import operations as ops
@@ -21,8 +22,7 @@ from stickystats.query.events.value_types import (
 )
 from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
 from stickystats.query.identity import hash_fields
-from stickystats.query.predicate_codec import check_ascending
-from stickystats.query.schema import Column
+from stickystats.query.schema.model import Column
 
 # A step visits one operand, column or category value.
 _STEPS_PER_NODE = 20

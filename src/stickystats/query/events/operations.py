@@ -7,7 +7,9 @@ A node yields events or a value. Events are a multiset, ordered by `start`, `end
 other columns in the order of their names. Nulls sort last, and codes and categories sort as text.
 `period_start` and `period_end` always belong to the observation period that contains `start`.
 
-A value is null, a text, or an integer number of units (see `query/units.py`) that fits an int64.
+A value is null, a text, or an integer number of units (see `query/schema/units.py`) that fits
+an int64.
+
 Operands of different scales are compared and selected by their exact values. An operation yields
 null for a null operand, unless it states otherwise. A condition is a boolean that is never null.
 
@@ -19,8 +21,8 @@ from typing import Annotated, ClassVar, Literal
 
 import msgspec
 
+from stickystats.query.canonical.predicate_codec import Scale
 from stickystats.query.events.expansion import SetExpression
-from stickystats.query.predicate_codec import Scale
 
 MAX_UNITS = 2**63 - 1
 QUOTIENT_SCALE = 6

@@ -17,12 +17,12 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
 
-from stickystats.query.comparisons import OPERATORS, Value
+from stickystats.query.canonical.comparisons import OPERATORS, Value
+from stickystats.query.canonical.predicate import KEYWORDS
 from stickystats.query.errors import InvalidRequest, TooLarge, prefix_error
 from stickystats.query.events import limits
-from stickystats.query.parser import SYNTAX_HINTS, TokenCursor, read_literal
-from stickystats.query.predicate import KEYWORDS
-from stickystats.query.tokens import (
+from stickystats.query.syntax.parser import SYNTAX_HINTS, TokenCursor, read_literal
+from stickystats.query.syntax.tokens import (
     END,
     check_where_size,
     get_token_offset,

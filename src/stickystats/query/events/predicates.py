@@ -5,26 +5,36 @@ predicate. A patient's column keeps its name, so a condition without events keep
 `code` becomes a `codes` column that holds one code, or none for null.
 
 In a form, a category has one more value, which stands for those that a schema extension may append.
-So `x <> 'a'` keeps its form after an extension, and `query/restriction.py` need not rewrite forms.
+So `x <> 'a'` keeps its form after an extension, and `query/statistics/restriction.py` need not
+rewrite forms.
 """
 
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stickystats.query import predicate as predicates
-from stickystats.query.comparisons import Condition
-from stickystats.query.conditions import check_depth, conjoin_conditions, disjoin_conditions
+from stickystats.query.canonical import predicate as predicates
+from stickystats.query.canonical.comparisons import Condition
+from stickystats.query.canonical.conditions import (
+    check_depth,
+    conjoin_conditions,
+    disjoin_conditions,
+)
+from stickystats.query.canonical.predicate import Predicate
+from stickystats.query.canonical.sets import (
+    Leaf,
+    build_range_set,
+    complement_values,
+    overlaps_range,
+)
+from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.graph import Graph, check_expanded_size
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.tables import DATE_COLUMNS
 from stickystats.query.events.value_types import ORDERED_TYPES
-from stickystats.query.predicate import Predicate
-from stickystats.query.schema import Column, Schema
-from stickystats.query.sets import Leaf, build_range_set, complement_values, overlaps_range
-from stickystats.query.simplify import Simplifier
+from stickystats.query.schema.model import Column, Schema
 
 DERIVED_PREFIX = "#"  # No declared column's name has this character.
 

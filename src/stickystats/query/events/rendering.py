@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from itertools import count
 from typing import Any, NamedTuple
 
+from stickystats.query.canonical.predicate import format_column_name, quote_string
 from stickystats.query.errors import check_limit
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import SetExpression
@@ -12,8 +13,7 @@ from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.tables import DATE_COLUMNS, EventSchema
 from stickystats.query.events.value_types import CALENDAR_DAYS
 from stickystats.query.limits import MAX_BODY_BYTES
-from stickystats.query.predicate import format_column_name, quote_string
-from stickystats.query.units import format_units
+from stickystats.query.schema.units import format_units
 
 # Precedences. An operand below the precedence that its position needs gets parentheses.
 _SELECTION, _OR, _AND, _COMPARISON, _SUM, _PRODUCT, _PRIMARY = range(7)

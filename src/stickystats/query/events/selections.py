@@ -6,13 +6,13 @@ would need a pass over all pairs of events, and is refused.
 
 from msgspec.structs import replace
 
+from stickystats.query.canonical.predicate import TRUE, And, Predicate, RangeSet, iterate_leaves
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events import operations as ops
 from stickystats.query.events.arithmetic import Combination, build_combination, expand_node
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.predicates import Logical, PredicateConverter
 from stickystats.query.events.tables import DATE_COLUMNS
-from stickystats.query.predicate import TRUE, And, Predicate, RangeSet, iterate_leaves
 
 _UNSUPPORTED_CORRELATION = (
     "this WHERE uses an outer alias in an unsupported way; join such terms by AND, and let each "

@@ -7,10 +7,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from stickystats.query.canonical.predicate import KEYWORDS
 from stickystats.query.errors import quote_input, suggest_name
 from stickystats.query.events import limits
-from stickystats.query.predicate import KEYWORDS
-from stickystats.query.schema import Column, InvalidSchema, Schema, parse_column
+from stickystats.query.schema.model import Column, InvalidSchema, Schema, parse_column
 
 DATE_COLUMNS = ("start", "end")
 PERIOD_COLUMNS = ("period_start", "period_end")

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from stickystats.query.comparisons import Value, build_constant
+from stickystats.query.canonical.comparisons import Value, build_constant
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events import operations as ops
 from stickystats.query.events.arithmetic import build_number
@@ -10,8 +10,8 @@ from stickystats.query.events.comparisons import TRUE_LITERAL, ComparisonBuilder
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.predicates import Logical, PredicateConverter
 from stickystats.query.events.value_types import ORDERED_TYPES, require_type
-from stickystats.query.parser import NULL_COMPARISON
-from stickystats.query.units import parse_date
+from stickystats.query.schema.units import parse_date
+from stickystats.query.syntax.parser import NULL_COMPARISON
 
 # A literal and a condition become nodes only when their context is known. None is NULL.
 Term = Node | Logical | Value | None

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 from typing import Protocol
 
-from stickystats.query.schema import Column
+from stickystats.query.schema.model import Column
 
 
 class Vocabulary(Protocol):

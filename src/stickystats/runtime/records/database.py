@@ -26,6 +26,9 @@ import msgspec
 from stickystats.consensus.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.page_cache import evict_cached_pages
+from stickystats.filesystem.presence import is_present
 from stickystats.runtime.records import record_reader, record_sql, record_verification
 from stickystats.runtime.records.key_filter import KeyFilter
 from stickystats.runtime.records.key_pages import encode_pages, find_paged_revision
@@ -44,9 +47,6 @@ from stickystats.runtime.records.record_blocks import (
     pack_records,
 )
 from stickystats.runtime.segment_files import MEDIA_ERRORS, set_aside_file
-from stickystats.store.manifest import sync_path
-from stickystats.store.page_cache import evict_cached_pages
-from stickystats.store.presence import is_present
 
 T = TypeVar("T")
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from stickystats.protocol.messages import Refusal, ReleaseRequest
 from stickystats.query.errors import TooLarge
-from stickystats.query.statistic import Statistic
-from stickystats.query.weight import is_heavy_release
+from stickystats.query.statistics.model import Statistic
+from stickystats.query.statistics.weight import is_heavy_release
 
 MAX_INLINE_CHECKS_PER_FLUSH = 32  # Each takes up to about a millisecond.
 MAX_PENDING_BYTES = 32 << 20

@@ -13,8 +13,8 @@ from stickystats.protocol.packing import (
     pack_values,
 )
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.schema import Schema
-from stickystats.query.statistic import Statistic
+from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.model import Statistic
 from stickystats.site.state.commands import PrepareAttempt
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did

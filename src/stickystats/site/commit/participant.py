@@ -15,7 +15,7 @@ from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.protocol import messages
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
-from stickystats.protocol.recovery import decode_query
+from stickystats.protocol.repair_messages import decode_query
 from stickystats.protocol.state_format import encode_state
 from stickystats.site.commit.checks import CheckRunner
 from stickystats.site.commit.delegation import (
@@ -28,7 +28,7 @@ from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, Forward
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.planning import PreparePlanner
-from stickystats.site.commit.recovery import HistoryReader
+from stickystats.site.commit.repair_queries import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder

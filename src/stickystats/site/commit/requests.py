@@ -16,18 +16,18 @@ from stickystats.protocol.messages import (
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
+from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.form_version import ORIGINAL_FORM_VERSION, get_form_version
 from stickystats.query.identity import (
     get_draw_ids,
     get_network_snapshot_id,
     get_release_id,
     get_statistic_id,
 )
-from stickystats.query.pooled import check_mechanisms
-from stickystats.query.schema import decode_schema
-from stickystats.query.statistic import Statistic
-from stickystats.query.validation import DefinitionValidator, ValidStatistic
+from stickystats.query.schema.model import decode_schema
+from stickystats.query.statistics.model import Statistic
+from stickystats.query.statistics.pooled import check_mechanisms
+from stickystats.query.statistics.validation import DefinitionValidator, ValidStatistic
 from stickystats.site.commit.checks import CheckRunner
 from stickystats.site.commit.restrictions import check_restricted_ids
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw

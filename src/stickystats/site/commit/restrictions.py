@@ -1,9 +1,9 @@
-"""Checks the restricted statistic ids that the coordinator names; see `query.restriction`."""
+"""Checks the coordinator's restricted statistic ids; see `query.statistics.restriction`."""
 
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import TooLarge, check_limit
-from stickystats.query.restriction import MAX_RESTRICTION_STEPS, Restrictor
-from stickystats.query.schema import decode_cached_schema
+from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.statistics.restriction import MAX_RESTRICTION_STEPS, Restrictor
 
 MAX_INLINE_STEPS = 500  # A step takes about a microsecond.
 MAX_INLINE_DEFINITION_BYTES = 4096

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from stickystats.filesystem.presence import is_present
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
@@ -23,7 +24,6 @@ from stickystats.site.server.methods import (
     register_method,
 )
 from stickystats.site.server.stores import list_directory
-from stickystats.store.presence import is_present
 
 BUILD_DIRECTORY_PREFIX = ".publish-"
 # Stands for the records that a restore has lost, until the steward states that they are erased.

@@ -19,6 +19,8 @@ from typing import Annotated
 import msgspec
 
 from stickystats.consensus.errors import UnsupportedFormat
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.store.build import unverified_stores
 from stickystats.store.build.migration import is_unverified_rewrite, migrate_store
@@ -32,9 +34,7 @@ from stickystats.store.manifest import (
     StoreMonitor,
     UnsupportedStore,
     read_manifest,
-    sync_path,
 )
-from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.scan.snapshot import Store, open_store
 
 # `stat` detects a modified file; only reading it again detects corruption by the device.

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import msgspec
 
+from stickystats.filesystem.presence import list_matches
 from stickystats.protocol.messages import DECODE_ERRORS, SiteEvent, encode
 from stickystats.runtime.files import write_private_file
-from stickystats.store.presence import list_matches
 
 FILE_SUFFIX = ".unconfirmed-v1"
 

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from stickystats.filesystem.durability import sync_path
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server import methods
@@ -23,7 +24,6 @@ from stickystats.site.server.methods import BeginUpload, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.stores import StoreDirectory
 from stickystats.site.state.administration import OBSOLETE_PUBLICATION
-from stickystats.store.manifest import sync_path
 
 RECORD_SUFFIX = ".v1"
 # Longer than any upload plus the time for which its store may stay unbound.

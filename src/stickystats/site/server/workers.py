@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickystats.privacy.noise import add_noise
-from stickystats.query.weight import is_heavy_release
+from stickystats.query.statistics.weight import is_heavy_release
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.store_copies import StoreKey
 from stickystats.site.server.replica import SiteReplica

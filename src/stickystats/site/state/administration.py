@@ -17,7 +17,7 @@ from stickystats.protocol.roster import (
     get_roster_id,
 )
 from stickystats.query.identity import hash_fields
-from stickystats.query.schema import check_schema_extension, decode_schema
+from stickystats.query.schema.model import check_schema_extension, decode_schema
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.drift import unwatch_sources

@@ -11,7 +11,7 @@ from stickystats.protocol.policy import (
     count_possible_colluders,
 )
 from stickystats.protocol.roster import Roster
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.spending import get_period_spending

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DatasetOffer, Policy
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema.model import decode_schema
 from stickystats.site.state.commands import UpdatePolicy
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.spending import SPENDING_HISTORY_DAYS

@@ -5,7 +5,7 @@ import hashlib
 import msgspec
 import numpy as np
 
-from stickystats.query.schema import Schema
+from stickystats.query.schema.model import Schema
 from stickystats.store.build import ordering
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import Array

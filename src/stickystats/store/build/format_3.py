@@ -8,8 +8,8 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
-from stickystats.query.schema import Schema
-from stickystats.query.work import get_plane_count
+from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.work import get_plane_count
 from stickystats.store.build.output import Array, read_array
 from stickystats.store.encoding import get_ordinal_dtype
 from stickystats.store.layout import CODE_SUFFIX, Content, read_layout, read_vocabulary

@@ -12,6 +12,8 @@ from typing import BinaryIO
 import numpy as np
 import numpy.typing as npt
 
+from stickystats.filesystem.durability import sync_path
+from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.store.build.comparison import check_equal_rows
 from stickystats.store.build.format_2 import Format2Table
 from stickystats.store.build.format_3 import Format3Table
@@ -27,11 +29,9 @@ from stickystats.store.manifest import (
     Manifest,
     MigrationPending,
     read_manifest,
-    sync_path,
     write_manifest,
 )
 from stickystats.store.options import LoadOptions, ignore_progress
-from stickystats.store.page_cache import evict_cached_pages
 from stickystats.store.verified_file import read_verified_file
 
 # The name of the data file records the origin of its rows, so every copy of a store has it too.

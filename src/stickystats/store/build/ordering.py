@@ -8,8 +8,8 @@ from itertools import chain, zip_longest
 
 import numpy as np
 
-from stickystats.query.schema import Column, Schema
-from stickystats.query.work import get_plane_count
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.statistics.work import get_plane_count
 from stickystats.store.build.output import Array
 from stickystats.store.encoding import get_ordinal_count
 from stickystats.store.scan._scan import CHUNK_ROWS, MAX_SORT_COLUMNS, SORT_KEY_BITS

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from stickystats.filesystem.durability import sync_path
 from stickystats.store.build.comparison import check_invariants, hash_rows
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.migration import (
@@ -22,7 +23,6 @@ from stickystats.store.manifest import (
     DamagedStore,
     encode_manifest,
     read_manifest,
-    sync_path,
 )
 from stickystats.store.verified_file import read_verified_file
 

@@ -7,8 +7,8 @@ from typing import Protocol
 import numpy as np
 import numpy.typing as npt
 
-from stickystats.query.schema import Column, Schema
-from stickystats.query.work import get_plane_count
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.statistics.work import get_plane_count
 from stickystats.store.build import ordering
 from stickystats.store.build.indexing import BlockCodes, write_index
 from stickystats.store.build.output import Array, StoreOutput, pack_bitmap

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain, compress, filterfalse
 from operator import eq
 
-from stickystats.query.predicate import HasCode
+from stickystats.query.canonical.predicate import HasCode
 from stickystats.store.layout import CODE_SUFFIX, PREFIX_SUFFIX
 
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from stickystats.query.predicate import (
+from stickystats.query.canonical.predicate import (
     TRUE,
     And,
     CategorySet,
@@ -23,9 +23,9 @@ from stickystats.query.predicate import (
     Predicate,
     RangeSet,
 )
-from stickystats.query.schema import Column, Schema
-from stickystats.query.statistic import CasesAxis, EdgesAxis, Statistic
-from stickystats.query.work import (
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
+from stickystats.query.statistics.work import (
     LOOKUP_WORK,
     choose_aggregation_method,
     choose_selection_method,
@@ -72,7 +72,7 @@ class Program:
     register_count: int = FIRST_FREE_REGISTER
     output_slices: list[list[slice]] = field(default_factory=list)  # Per release and statistic.
     output_length: int = 0
-    work: int = 0  # See query/work.py.
+    work: int = 0  # See query/statistics/work.py.
     uses_zones: bool = True
     lookups: dict[str, list[_Lookup]] = field(default_factory=dict)  # By column.
 

@@ -15,10 +15,10 @@ import numpy as np
 import numpy.typing as npt
 
 from stickystats.privacy.amounts import Cost
-from stickystats.query.code_systems import CodeSystem
-from stickystats.query.predicate import HasCode
-from stickystats.query.schema import MAX_ROW_CODES, Schema
-from stickystats.query.statistic import Statistic, check_statistic
+from stickystats.query.canonical.predicate import HasCode
+from stickystats.query.schema.code_systems import CodeSystem
+from stickystats.query.schema.model import MAX_ROW_CODES, Schema
+from stickystats.query.statistics.model import Statistic, check_statistic
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
     STORE_FORMAT,

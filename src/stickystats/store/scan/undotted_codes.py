@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterator, Sequence
 
 from stickystats.privacy.amounts import Cost, parse_amount
 from stickystats.privacy.noise import sample_noise
-from stickystats.query.code_systems import CODE_SYSTEMS, CodeSystem
-from stickystats.query.predicate import HasCode
-from stickystats.query.sets import build_code_set, contains_code, has_prefix
-from stickystats.query.statistic import Statistic, iterate_references
+from stickystats.query.canonical.predicate import HasCode
+from stickystats.query.canonical.sets import build_code_set, contains_code, has_prefix
+from stickystats.query.schema.code_systems import CODE_SYSTEMS, CodeSystem
+from stickystats.query.statistics.model import Statistic, iterate_references
 
 # The result is observable, so the threshold has Laplace noise: epsilon 0.1, or a scale of 10 rows.
 _THRESHOLD_COST = Cost("epsilon", parse_amount("0.1"))

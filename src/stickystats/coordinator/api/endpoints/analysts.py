@@ -16,7 +16,7 @@ from stickystats.coordinator.api.messages import (
 )
 from stickystats.coordinator.api.requests import read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
-from stickystats.coordinator.state.analysts import get_token_state
+from stickystats.coordinator.state.accounting.quotas import get_quota_limit
 from stickystats.coordinator.state.commands import (
     DEFAULT_QUOTA,
     ConfirmToken,
@@ -27,8 +27,8 @@ from stickystats.coordinator.state.commands import (
     UpdateQuota,
 )
 from stickystats.coordinator.state.model import Account
-from stickystats.coordinator.state.quotas import get_quota_limit
-from stickystats.coordinator.state.tokens import create_token, hash_token
+from stickystats.coordinator.state.registry.analysts import get_token_state
+from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.times import format_time
 from stickystats.query.errors import quote_input

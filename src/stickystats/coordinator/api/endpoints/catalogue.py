@@ -24,7 +24,7 @@ from stickystats.coordinator.server.search import (
 from stickystats.coordinator.server.search_index import DamagedIndex, search_segments
 from stickystats.coordinator.server.summaries import summarize_releases
 from stickystats.coordinator.state.archive import CatalogueEntry
-from stickystats.query.form_version import get_form_version
+from stickystats.query.canonical.form_version import get_form_version
 
 DEFAULT_LIMIT = 50
 MAX_LIMIT = 200

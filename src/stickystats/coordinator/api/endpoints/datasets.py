@@ -16,14 +16,14 @@ from stickystats.coordinator.api.messages import (
 )
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultQuota
-from stickystats.coordinator.state.group_versions import get_group_version
 from stickystats.coordinator.state.model import Account, Refused
 from stickystats.privacy.amounts import convert_rho, format_amount
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
-from stickystats.query.code_declarations import get_request_schema
 from stickystats.query.errors import quote_input
+from stickystats.query.schema.code_declarations import get_request_schema
 
 ROSTER_FORMAT = 1
 DEFAULT_DELTA = 1e-6

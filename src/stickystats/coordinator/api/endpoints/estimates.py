@@ -24,18 +24,18 @@ from stickystats.coordinator.api.responses import (
     describe_earlier_release,
 )
 from stickystats.coordinator.server.summaries import Forecast, forecast_request
+from stickystats.coordinator.state.accounting.ledger import Demand
+from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.drops.redirects import follow_source
-from stickystats.coordinator.state.earlier import find_earlier_release
-from stickystats.coordinator.state.ledger import Demand
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request, get_source_digest
-from stickystats.coordinator.state.schemas import find_snapshot_version
+from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
-from stickystats.query.code_declarations import get_request_schema
 from stickystats.query.identity import get_release_id
+from stickystats.query.schema.code_declarations import get_request_schema
 
 
 class _SchemaColumns(msgspec.Struct):

@@ -25,16 +25,16 @@ from stickystats.coordinator.api.requests import (
 )
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
 from stickystats.coordinator.api.waiting import WaitingSites
-from stickystats.coordinator.state.admission import STALE_SCHEMA
+from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
+from stickystats.coordinator.state.admission.refusals import select_refusal
+from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call, RecordOutcome
 from stickystats.coordinator.state.drops.redirects import (
     follow_analyst,
     follow_source,
 )
-from stickystats.coordinator.state.idempotency import check_idempotency_key
 from stickystats.coordinator.state.model import Refused, Request
-from stickystats.coordinator.state.refusals import select_refusal
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
 

@@ -21,7 +21,7 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.requests import parse_call
 from stickystats.coordinator.api.responses import Problem, create_problem_response
 from stickystats.coordinator.server.canonicalization import MAX_INLINE_BODY_BYTES
-from stickystats.coordinator.state.tokens import hash_token
+from stickystats.coordinator.state.registry.tokens import hash_token
 from stickystats.query.limits import MAX_BODY_BYTES
 
 CLIENT_CLOSED_STATUS = 499

@@ -2,10 +2,10 @@
 
 from typing import Any, get_args
 
-from stickystats.coordinator.state.analysts import TokenState
+from stickystats.coordinator.state.registry.analysts import TokenState
 from stickystats.query import limits
-from stickystats.query.statistic import Kind
-from stickystats.query.units import ColumnType
+from stickystats.query.schema.units import ColumnType
+from stickystats.query.statistics.model import Kind
 
 Schema = dict[str, Any]
 

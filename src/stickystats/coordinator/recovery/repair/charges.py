@@ -9,15 +9,15 @@ from collections.abc import Iterable, Iterator
 
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork
+from stickystats.coordinator.state.accounting.restrictions import create_restrictions
 from stickystats.coordinator.state.commands import CopiedRelease
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import select_later_dates
-from stickystats.coordinator.state.restrictions import create_restrictions
 from stickystats.protocol.messages import Decision, EarlierPayer, ReleaseOrigin
-from stickystats.protocol.recovery import CommitRecord
+from stickystats.protocol.repair_messages import CommitRecord
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.pooled import read_mechanism
-from stickystats.query.pricing import get_definition_cost
+from stickystats.query.statistics.pooled import read_mechanism
+from stickystats.query.statistics.pricing import get_definition_cost
 
 
 def create_copies(

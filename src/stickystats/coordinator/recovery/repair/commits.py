@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.repair.run import RepairRun, Task
 from stickystats.coordinator.state.archive import Saved
-from stickystats.protocol import recovery
-from stickystats.protocol.recovery import AttemptEvent, CommitRecord
+from stickystats.protocol import repair_messages as recovery
+from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
 from stickystats.query.identity import list_drawn_ids
 
 WINDOW_RELEASE_COUNT = 256

@@ -6,10 +6,10 @@ repair of an epoch.
 
 from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.schemas import get_schema_versions
-from stickystats.protocol import recovery
+from stickystats.coordinator.state.registry.schemas import get_schema_versions
+from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Name, SchemaPart
-from stickystats.protocol.recovery import JoinedDataset
+from stickystats.protocol.repair_messages import JoinedDataset
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.schema_transfer import SchemaDownload
 

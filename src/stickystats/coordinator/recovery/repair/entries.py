@@ -3,12 +3,12 @@
 from collections import Counter, defaultdict
 from itertools import chain
 
+from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.archive import Network, NetworkRecord, Saved
-from stickystats.coordinator.state.budgets import SiteAmounts
 from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases, FinishRepair
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
-from stickystats.coordinator.state.schemas import get_schema_versions
+from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.privacy.amounts import parse_amount
 from stickystats.query.identity import get_statistic_id, hash_fields
 

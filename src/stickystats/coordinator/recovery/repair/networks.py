@@ -8,7 +8,7 @@ from stickystats.coordinator.recovery.repair.datasets import copy_roster
 from stickystats.coordinator.recovery.repair.registry import find_recordable_roster
 from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
 from stickystats.coordinator.state.commands import RecordNetworks
-from stickystats.protocol import recovery
+from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import UsedNetwork
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 

@@ -2,12 +2,13 @@
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state import commands, schemas
+from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Dataset
+from stickystats.coordinator.state.registry import schemas
 from stickystats.protocol.messages import UsedNetwork
 from stickystats.protocol.roster import Roster, check_roster, get_roster_id
-from stickystats.query.schema import decode_schema
+from stickystats.query.schema.model import decode_schema
 
 RegistryCommand = commands.RecoverDataset | commands.RecoverSchema | commands.RecoverRoster
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.commit.assembly import OrderedRelease, create_assembly_job
+from stickystats.coordinator.commit.assembly.assignment import OrderedRelease, create_assembly_job
 from stickystats.coordinator.recovery.repair.charges import create_copies, find_decision
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.entries import has_uncharged_draws
@@ -19,9 +19,9 @@ from stickystats.coordinator.recovery.repair.run import RepairRun, Task
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases
 from stickystats.coordinator.state.model import describe_sites
-from stickystats.protocol import recovery
+from stickystats.protocol import repair_messages as recovery
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.statistic_codec import decode_without_filter
+from stickystats.query.statistics.codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.

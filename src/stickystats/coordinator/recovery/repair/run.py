@@ -20,7 +20,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Position, encode
-from stickystats.protocol.recovery import Query, RepairReport
+from stickystats.protocol.repair_messages import Query, RepairReport
 
 RESEND_TIMEOUT_MS = 1000.0
 QUERY_TIMEOUT_MS = 30_000.0  # For a connected site, even if its status is late, as under load.

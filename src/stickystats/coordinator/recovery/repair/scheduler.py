@@ -16,7 +16,7 @@ from stickystats.coordinator.recovery.repair.run import (
     Task,
 )
 from stickystats.coordinator.state.commands import FinishRepair
-from stickystats.protocol.recovery import RepairReport
+from stickystats.protocol.repair_messages import RepairReport
 from stickystats.query.identity import hash_fields
 
 logger = logging.getLogger(__name__)

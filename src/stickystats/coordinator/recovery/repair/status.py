@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import describe_sites
-from stickystats.coordinator.state.schemas import find_snapshot_version
+from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 
 REPAIR_ADVICE = "`stickystats network repair` lists what the operator must repeat"
 

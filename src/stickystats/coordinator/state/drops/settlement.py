@@ -20,7 +20,7 @@ from stickystats.coordinator.state.model import CoordinatorState, Request, Site
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
 from stickystats.query.identity import get_statistic_id, list_drawn_ids
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 
 
 def add_unsettled_attempt(

@@ -13,20 +13,20 @@ network snapshot finds it.
 
 from collections.abc import Callable
 
+from stickystats.coordinator.state.accounting.ledger import Ledger
+from stickystats.coordinator.state.accounting.restrictions import create_restrictions
+from stickystats.coordinator.state.admission.open_requests import OpenRequests
+from stickystats.coordinator.state.admission.pooled import PooledMechanisms
 from stickystats.coordinator.state.archive import Archive, Redirect, Saved
 from stickystats.coordinator.state.drops.settlement import (
     add_unsettled_attempt,
     update_settling_flag,
 )
-from stickystats.coordinator.state.ledger import Ledger
 from stickystats.coordinator.state.model import CoordinatorState, Request, describe_sites
-from stickystats.coordinator.state.open_requests import OpenRequests
-from stickystats.coordinator.state.pooled import PooledMechanisms
-from stickystats.coordinator.state.registry import Registry
-from stickystats.coordinator.state.restrictions import create_restrictions
+from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol.messages import Refusal, Restriction, get_restricted_ids
 from stickystats.query.identity import get_release_id, get_statistic_id
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 
 
 class Supersession:

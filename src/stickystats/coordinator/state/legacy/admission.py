@@ -2,7 +2,10 @@
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.admission import STALE_SCHEMA, Admission
+from stickystats.coordinator.state.accounting.ledger import Demand
+from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
+from stickystats.coordinator.state.admission.refusals import QuotaExceeded
+from stickystats.coordinator.state.admission.requests import STALE_SCHEMA, Admission
 from stickystats.coordinator.state.archive import (
     MAX_BYTES_WITHOUT_SOURCE,
     Archive,
@@ -12,8 +15,6 @@ from stickystats.coordinator.state.archive import (
 )
 from stickystats.coordinator.state.commands import Admit, Readmit, Refuse
 from stickystats.coordinator.state.drops.redirects import MissingTarget
-from stickystats.coordinator.state.idempotency import check_idempotency_key
-from stickystats.coordinator.state.ledger import Demand
 from stickystats.coordinator.state.legacy.ledger import LegacyLedger
 from stickystats.coordinator.state.legacy.lost_rosters import has_lost_outcome
 from stickystats.coordinator.state.legacy.rollback import (
@@ -37,7 +38,6 @@ from stickystats.coordinator.state.model import (
     Senders,
     get_source_digest,
 )
-from stickystats.coordinator.state.refusals import QuotaExceeded
 
 # The limits under `rules_version` 0. The last two are per request.
 LEGACY_MAX_WAITING_REQUESTS = 1024

@@ -3,12 +3,12 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from stickystats.coordinator.state.budgets import SiteAmounts
-from stickystats.coordinator.state.holders import add_count
-from stickystats.coordinator.state.ledger import Ledger
+from stickystats.coordinator.state.accounting.budgets import SiteAmounts
+from stickystats.coordinator.state.accounting.holders import add_count
+from stickystats.coordinator.state.accounting.ledger import Ledger
+from stickystats.coordinator.state.accounting.restrictions import list_draws
 from stickystats.coordinator.state.legacy.rollback import select_reconciled_sites
 from stickystats.coordinator.state.model import QuotaAccount, Request
-from stickystats.coordinator.state.restrictions import list_draws
 
 
 class LegacyLedger(Ledger):

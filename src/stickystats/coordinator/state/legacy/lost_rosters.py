@@ -6,7 +6,7 @@ have published, refused or superseded such a request.
 
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Request
-from stickystats.query.pooled import read_mechanism
+from stickystats.query.statistics.pooled import read_mechanism
 
 
 def list_sites_without_roster(

@@ -10,7 +10,7 @@ from stickystats.coordinator.state.model import (
     Requester,
     select_later_dates,
 )
-from stickystats.coordinator.state.sites import is_removed
+from stickystats.coordinator.state.registry.sites import is_removed
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_release_id, get_statistic_id

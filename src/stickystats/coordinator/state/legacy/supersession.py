@@ -13,6 +13,12 @@ Sources that are no longer equivalent then become separate requests.
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.accounting.restrictions import (
+    assign_restrictions,
+    list_older_schemas,
+    select_statistic,
+)
+from stickystats.coordinator.state.admission.refusals import refuse_request
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import ResolvedForm, ResolveRequest
 from stickystats.coordinator.state.drops.settlement import (
@@ -36,17 +42,11 @@ from stickystats.coordinator.state.model import (
     Senders,
     get_source_digest,
 )
-from stickystats.coordinator.state.refusals import refuse_request
-from stickystats.coordinator.state.restrictions import (
-    assign_restrictions,
-    list_older_schemas,
-    select_statistic,
-)
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id
-from stickystats.query.pooled import read_mechanism
-from stickystats.query.restriction import has_category
+from stickystats.query.statistics.pooled import read_mechanism
+from stickystats.query.statistics.restriction import has_category
 
 UNRESOLVABLE_REFUSAL = Refusal(
     "snapshot_retired",

@@ -1,8 +1,8 @@
 """Converts the state of an earlier version, in the entry that raises `rules_version`."""
 
-from stickystats.coordinator.state.admission import Admission
+from stickystats.coordinator.state.accounting.budgets import SiteAmounts
+from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE
-from stickystats.coordinator.state.budgets import SiteAmounts
 from stickystats.coordinator.state.model import Account, CoordinatorState, Requester
 from stickystats.protocol.messages import Refusal
 

@@ -1,0 +1,239 @@
+"""The analyst's commands that request releases, and the list of datasets."""
+
+from dataclasses import dataclass, replace
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from stickystats.cli.analyst.shared_options import Connection, Output, SitesOption
+from stickystats.cli.common.client_options import EXIT_REFUSED, ConfigOption, open_client
+from stickystats.cli.common.options import JsonOption
+from stickystats.cli.common.output import print_estimate, print_json, print_table
+from stickystats.cli.common.signatures import expand_option_groups
+from stickystats.client.columns import Value, format_value
+from stickystats.client.errors import InvalidRequest
+from stickystats.client.resources import DatasetSite
+from stickystats.client.statistics import (
+    Axis,
+    Cases,
+    Count,
+    Edges,
+    Histogram,
+    Mean,
+    Statistic,
+    StatisticOptions,
+    Variance,
+)
+
+app = typer.Typer()
+
+Dataset = Annotated[str, typer.Argument(help="The dataset's name.")]
+
+
+class _Request(msgspec.Struct, forbid_unknown_fields=True):
+    dataset: str
+    statistics: list[dict[str, object]]
+    snapshot: str | None = None
+    purpose: str | None = None
+    output: Literal["sites", "pooled"] | None = None
+
+
+@dataclass(frozen=True)
+class _StatisticOptions:
+    where: Annotated[str | None, typer.Option(help='A SQL condition, such as "age >= 65".')] = None
+    epsilon: Annotated[str | None, typer.Option(help="The cost in epsilon (Laplace).")] = None
+    rho: Annotated[str | None, typer.Option(help="The cost in rho (Gaussian).")] = None
+    margin: Annotated[
+        str | None, typer.Option(help="Instead of a cost: the pooled 95% half-width, such as 200.")
+    ] = None
+
+    def get_fields(self) -> StatisticOptions:
+        return StatisticOptions(
+            where=self.where, epsilon=self.epsilon, rho=self.rho, margin=self.margin
+        )
+
+
+@dataclass(frozen=True)
+class _AxisOptions:
+    by: Annotated[
+        list[str] | None,
+        typer.Option(metavar="COLUMN[=EDGE,...]", help="An axis, such as sex or age=0,18,65,121."),
+    ] = None
+    case: Annotated[
+        list[str] | None,
+        typer.Option(metavar="WHERE", help="One cell of a cases axis; repeatable."),
+    ] = None
+
+    def parse_axes(self) -> list[Axis] | None:
+        axes: list[Axis] = []
+        for text in self.by or ():
+            column, separator, edges = text.partition("=")
+            edge_list = [edge.strip() for edge in edges.split(",")]
+            axes.append(Edges(column, edge_list) if separator else column)
+        if self.case:
+            axes.append(Cases(self.case))
+        return axes or None
+
+
+@dataclass(frozen=True)
+class _RequestOptions:
+    is_estimate: Annotated[
+        bool, typer.Option("--estimate", help="Show the cost and margins, and charge nothing.")
+    ] = False
+    snapshot: Annotated[
+        str | None, typer.Option(help="A network snapshot id; default: current.")
+    ] = None
+    purpose: Annotated[str | None, typer.Option(help="Free text for the sites' audit trails.")] = (
+        None
+    )
+    output_kind: Annotated[
+        Literal["sites", "pooled"] | None,
+        typer.Option("--output", help="pooled: only totals, with far less noise. Default: sites."),
+    ] = None
+    include_sites: SitesOption = False
+
+
+def _submit_request(
+    dataset: str,
+    statistics: list[Statistic],
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    if options.is_estimate and (output.as_csv or output.plot_path):
+        raise typer.BadParameter("--estimate excludes --csv and --plot")
+    kind = options.output_kind
+    if options.include_sites and kind == "pooled":
+        raise typer.BadParameter("--sites excludes pooled output, which has no site's own values")
+    with open_client(connection.config, connection.timeout_s) as client:
+        if not options.is_estimate:
+            release = client.release(
+                dataset, statistics, snapshot=options.snapshot, purpose=options.purpose, output=kind
+            )
+            output.write_release(release, options.include_sites)
+            return
+        client.purpose = options.purpose
+        estimate = client.estimate(dataset, statistics, snapshot=options.snapshot, output=kind)
+    (print_json if output.as_json else print_estimate)(estimate)
+    if estimate.refusals:
+        raise typer.Exit(EXIT_REFUSED)
+
+
+@app.command("count")
+@expand_option_groups
+def request_count(
+    dataset: Dataset,
+    statistic: _StatisticOptions,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Count the rows that satisfy a condition."""
+    _submit_request(dataset, [Count(**statistic.get_fields())], options, output, connection)
+
+
+@app.command("histogram")
+@expand_option_groups
+def request_histogram(
+    dataset: Dataset,
+    axis_options: _AxisOptions,
+    statistic: _StatisticOptions,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Count rows per cell of up to three axes."""
+    axes = axis_options.parse_axes()
+    if axes is None:
+        raise typer.BadParameter("a histogram needs --by or --case")
+    histogram = Histogram(axes, **statistic.get_fields())
+    _submit_request(dataset, [histogram], options, output, connection)
+
+
+@app.command("variance", help="Estimate the variance of a column.")
+@app.command("mean", help="Estimate the mean of a column.")
+@expand_option_groups
+def request_moment(
+    context: typer.Context,
+    dataset: Dataset,
+    column: Annotated[str, typer.Argument(help="An integer or decimal column.")],
+    *,
+    lower: Annotated[
+        str | None, typer.Option(help="The lower clamp; default: the schema's.")
+    ] = None,
+    upper: Annotated[
+        str | None, typer.Option(help="The upper clamp; default: the schema's.")
+    ] = None,
+    axis_options: _AxisOptions,
+    statistic: _StatisticOptions,
+    expected_count: Annotated[
+        int | None, typer.Option(help="The rows per cell that --margin should assume.")
+    ] = None,
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    kind = Variance if context.command.name == "variance" else Mean
+    fields: StatisticOptions = {**statistic.get_fields(), "expected_count": expected_count}
+    moment = kind(column, lower, upper, axis_options.parse_axes(), **fields)
+    _submit_request(dataset, [moment], options, output, connection)
+
+
+@app.command("release")
+@expand_option_groups
+def request_release(
+    request_file: Annotated[
+        typer.FileBinaryRead, typer.Argument(help="A JSON request, or - for standard input.")
+    ],
+    options: _RequestOptions,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Request several statistics atomically, from a JSON file."""
+    try:
+        text = request_file.read().decode("utf-8-sig")
+        # Decimals stay text, so that no float touches a cost.
+        request = msgspec.json.Decoder(_Request, float_hook=str).decode(text)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidRequest(f"the request file is invalid: {error}") from None
+    options = replace(
+        options,
+        snapshot=request.snapshot if options.snapshot is None else options.snapshot,
+        purpose=options.purpose or request.purpose,
+        output_kind=options.output_kind or request.output,
+    )
+    _submit_request(request.dataset, list(request.statistics), options, output, connection)
+
+
+@app.command("datasets")
+def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> None:
+    """List the datasets, with their columns and every site's snapshot and budget."""
+    with open_client(config) as client:
+        datasets = client.list_datasets()
+    if as_json:
+        print_json({"datasets": datasets})
+        return
+    for dataset in datasets:
+        snapshot = dataset.snapshot or "not published by every site"
+        print(format_value(f"{dataset.name}: snapshot {snapshot}"))
+        columns = [
+            f"{name} ({fields['system']})" if "system" in fields else name
+            for name, fields in dataset.schema["columns"].items()
+        ]
+        print(format_value(f"columns: {', '.join(columns)}"))
+        header = ["site", "snapshot", "unit", "total", "charged", "reserved", "as (epsilon, delta)"]
+        print_table(header, map(_describe_site, dataset.sites), text_count=3)
+        print()
+
+
+def _describe_site(site: DatasetSite) -> list[Value]:
+    budget, approximate = site.budget, site.approximate
+    amounts = [f"{amount:f}" for amount in (budget.total, budget.charged, budget.reserved)]
+    guarantee = None
+    if approximate is not None:
+        guarantee = (
+            f"{approximate.charged_epsilon:.3g} of {approximate.total_epsilon:.3g}, "
+            f"{approximate.delta:g}"
+        )
+    return [site.name, site.snapshot, budget.unit, *amounts, guarantee]

@@ -1,0 +1,80 @@
+"""Groups of options that several of the analyst's commands share."""
+
+import re
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.common.client_options import ConfigOption, open_client
+from stickystats.cli.common.options import CsvOption, JsonOption
+from stickystats.cli.common.output import print_release
+from stickystats.client.errors import import_optional
+from stickystats.client.release import Release
+from stickystats.client.tables import Table
+
+ReleaseArgument = Annotated[
+    str, typer.Argument(metavar="RELEASE", help="A release's id, or the path of a saved document.")
+]
+SitesOption = Annotated[bool, typer.Option("--sites", help="Show every site's values too.")]
+
+
+@dataclass(frozen=True)
+class Connection:
+    timeout_s: Annotated[
+        float | None, typer.Option("--timeout", min=0, help="Seconds to wait; default: no limit.")
+    ] = None
+    config: ConfigOption = None
+
+    def read_release(self, id_or_path: str) -> Release:
+        """Fetch a release by its id, or read a saved document without a network."""
+        if not is_release_id(id_or_path):
+            return Release.load(id_or_path)
+        with open_client(self.config, self.timeout_s) as client:
+            return client.get_release(id_or_path)
+
+
+def is_release_id(text: str) -> bool:
+    return re.fullmatch("[0-9a-fA-F]{64}", text) is not None
+
+
+@dataclass(frozen=True)
+class Output:
+    as_json: JsonOption = False
+    as_csv: CsvOption = False
+    plot_path: Annotated[
+        Path | None,
+        typer.Option("--plot", dir_okay=False, help="Also write a .png, .svg or .pdf figure."),
+    ] = None
+
+    def __post_init__(self) -> None:
+        """Runs before the request, so that a usage error costs no budget."""
+        if self.as_json and self.as_csv:
+            raise typer.BadParameter("--json and --csv exclude each other")
+        if self.plot_path is not None:
+            if self.plot_path.suffix.lower() not in (".png", ".svg", ".pdf"):
+                raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
+            import_optional("matplotlib").use("agg")
+
+    def write_release(self, release: Release, include_sites: bool) -> None:
+        if self.as_json:
+            sys.stdout.buffer.write(release.document)
+        elif self.as_csv:
+            release.to_table(include_sites=release.output == "sites").write_csv(sys.stdout)
+        else:
+            print_release(release, include_sites)
+        if self.plot_path is not None:
+            release.plot(per_site=include_sites or None).savefig(self.plot_path)
+
+    def write_table(self, table: Table) -> None:
+        if self.as_json:
+            print(table.to_json().decode())
+        elif self.as_csv:
+            table.write_csv(sys.stdout)
+            print(table.interval_note, file=sys.stderr)
+        else:
+            print(table)
+        if self.plot_path is not None:
+            table.plot().savefig(self.plot_path)

@@ -1,0 +1,40 @@
+"""Options and error handling shared by the commands that call the HTTP API."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.common.messages import escape_controls, print_error
+from stickystats.client.client import CONFIG_VARIABLE, Client
+from stickystats.client.errors import ApiError, ClientError, Refused, ReleasePending
+
+EXIT_ERROR = 1
+EXIT_REFUSED = 3
+EXIT_PENDING = 4
+RETRY_TIMEOUT_S = 10.0
+
+ConfigOption = Annotated[
+    Path | None, typer.Option("--config", envvar=CONFIG_VARIABLE, help="The path of client.toml.")
+]
+
+
+@contextmanager
+def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator[Client]:
+    """Yield a client, and turn its exceptions into a message and an exit status."""
+    try:
+        with Client.from_config(
+            config, timeout_s=timeout_s, retry_timeout_s=RETRY_TIMEOUT_S
+        ) as client:
+            yield client
+    except ReleasePending as error:
+        message = f"{error}\nresume with: stickystats show {error.release_id}"
+        print(escape_controls(message), file=sys.stderr)
+        raise typer.Exit(EXIT_PENDING) from None
+    except ClientError as error:
+        code = f"{error.code}: " if isinstance(error, ApiError) else ""
+        print_error(f"{code}{error}")
+        raise typer.Exit(EXIT_REFUSED if isinstance(error, Refused) else EXIT_ERROR) from None

@@ -1,0 +1,178 @@
+"""`stickystats cluster`: create, start, stop and inspect a cluster."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from stickystats.cli.common.messages import escape_controls
+from stickystats.cli.common.options import (
+    BasePortOption,
+    ClusterDirectory,
+    HostsOption,
+    JsonOption,
+    parse_hosts,
+)
+from stickystats.cli.operator import ledgers, maintenance
+from stickystats.protocol.times import format_date
+
+if TYPE_CHECKING:
+    from stickystats.cluster.monitoring.status import NodeStatus
+
+_WAITING_FOR_PEERS = "waiting for a leader; start the other replicas of its group"
+
+app = typer.Typer(help="Create, start, stop and inspect a cluster.", no_args_is_help=True)
+app.add_typer(ledgers.cluster_app)
+app.add_typer(maintenance.app)
+
+NodeOption = Annotated[str | None, typer.Option(help="Only the replica with this name.")]
+HostOption = Annotated[str | None, typer.Option(help="Only the replicas on this host.")]
+
+
+@app.command("init")
+def create_cluster(
+    directory: Annotated[Path, typer.Argument(help="A directory that holds no cluster yet.")],
+    sites: Annotated[int, typer.Option(help="The number of sites.")],
+    schema: Annotated[list[Path], typer.Option(help="A schema file; repeat for more datasets.")],
+    budget: Annotated[str, typer.Option(help="Per site and dataset: rho=1 or epsilon=10.")],
+    replicas: Annotated[int, typer.Option(help="Replicas per site.")] = 3,
+    coordinators: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
+    base_port: BasePortOption = None,
+    hosts: HostsOption = None,
+    fault_rate: Annotated[
+        float, typer.Option(help="For tests: the probability that a call to a site fails.")
+    ] = 0.0,
+) -> None:
+    """Create the keys, certificates and configuration of a cluster, and client.toml."""
+    from stickystats.cluster.network import CLIENT_CONFIG_NAME
+    from stickystats.cluster.provisioning.layout import init_cluster
+    from stickystats.privacy.amounts import parse_cost
+
+    init_cluster(
+        directory,
+        sites,
+        schema,
+        parse_cost(budget),
+        replica_count=replicas,
+        coordinator_count=coordinators,
+        base_port=base_port,
+        hosts=parse_hosts(hosts),
+        fault_rate=fault_rate,
+    )
+    print(f"Created {sites * replicas + coordinators} replicas in {directory}.")
+    print(f"The administrator's token is in {directory / CLIENT_CONFIG_NAME}.")
+    print(f"Next: stickystats cluster up {directory}")
+
+
+@app.command("up")
+def start_replicas(
+    directory: ClusterDirectory,
+    node: NodeOption = None,
+    host: HostOption = None,
+    timeout: Annotated[float | None, typer.Option(help="Seconds to wait for readiness.")] = None,
+) -> None:
+    """Start the replicas that are not running, detached.
+
+    Without --node or --host, wait until every group has a leader, every replica has caught up and
+    every site is connected.
+    """
+    from stickystats.cluster.processes import start_cluster, wait_for_recovery
+
+    print(f"Replicas started: {len(start_cluster(directory, node, host, timeout))}")
+    statuses, led_groups = wait_for_recovery(directory, node, host)
+    waiting_names = [status.name for status in statuses if status.group not in led_groups]
+    if waiting_names:
+        print(escape_controls(f"{', '.join(waiting_names)}: {_WAITING_FOR_PEERS}"))
+    _print_problems([status for status in statuses if status.group in led_groups], led_groups)
+
+
+@app.command("down")
+def stop_replicas(
+    directory: ClusterDirectory, node: NodeOption = None, host: HostOption = None
+) -> None:
+    """Stop the replicas that run on this machine."""
+    from stickystats.cluster.processes import stop_cluster
+
+    print(f"Replicas stopped: {len(stop_cluster(directory, node, host))}")
+
+
+@app.command("status")
+def show_status(
+    directory: ClusterDirectory,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the state of every replica."""
+    from stickystats.cli.common.output import print_json
+    from stickystats.cluster.monitoring.status import get_cluster_status
+
+    statuses = get_cluster_status(directory)
+    if as_json:
+        print_json({"nodes": statuses})
+    else:
+        _print_status_table(statuses)
+
+
+def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
+    from stickystats.cli.common.output import print_table
+
+    rows = [
+        (
+            status.name,
+            "down (unresponsive)" if status.state == "down" and status.pid else status.state,
+            status.address,
+            status.version,
+            status.details.get("protocol_version"),
+            str(status.pid or "-"),
+            status.details.get("term"),
+            status.details.get("commit_index"),
+            _format_expiry(status.details.get("certificate_expiry_s")),
+        )
+        for status in statuses
+    ]
+    header = (
+        "replica",
+        "state",
+        "address",
+        "version",
+        "protocol",
+        "pid",
+        "term",
+        "commit index",
+        "certified until",
+    )
+    print_table(header, rows, text_count=4)
+    groups = dict.fromkeys(status.group for status in statuses)
+    led_groups = {status.group for status in statuses if status.state == "leader"}
+    up_count = sum(status.state != "down" for status in statuses)
+    print(f"\nReplicas up: {up_count} of {len(statuses)}.", end=" ")
+    print(f"Groups with a leader: {len(led_groups)} of {len(groups)}.")
+    if leaderless := [group for group in groups if group not in led_groups]:
+        print(f"No leader: {', '.join(leaderless)}")
+    _print_problems(statuses, led_groups)
+
+
+def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:
+    replicas_by_problem: dict[str, list[str]] = {}
+    led_groups = led_groups | {status.group for status in statuses if status.is_disputed_leader}
+    for status in statuses:
+        for problem in _list_problems(status, status.group in led_groups):
+            replicas_by_problem.setdefault(problem, []).append(status.name)
+    for problem, names in replicas_by_problem.items():
+        print(escape_controls(f"{', '.join(names)}: {problem}"))
+
+
+def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
+    if status.state == "down" and status.pid:
+        return [status.details["error"]]
+    if status.state == "recovering" and not status.is_trusted and not status.is_suspended:
+        if has_leader:
+            return ["not caught up yet; replace no other disk of its group until it is a follower"]
+        if status.details.get("term") == 0:
+            return [_WAITING_FOR_PEERS]
+        return ["its disk is not trusted; start every replica, or see `cluster override-quorum`"]
+    return list(status.details.get("problems", ()))
+
+
+def _format_expiry(time_s: float | None) -> str:
+    return "-" if time_s is None else format_date(time_s)

@@ -1,0 +1,243 @@
+"""`stickystats network`: the operator's commands for sites, datasets and rosters."""
+
+import sys
+from contextlib import redirect_stdout
+from datetime import timedelta
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from stickystats.cli.common.confirmation import YesOption, confirm_action
+from stickystats.cli.common.options import (
+    BasePortOption,
+    DatasetOption,
+    HostsOption,
+    JsonOption,
+    RemovedSitesOption,
+    TimeoutOption,
+    parse_hosts,
+)
+from stickystats.cli.common.output import print_json, print_table
+from stickystats.cli.operator import ledgers
+from stickystats.cluster import network
+from stickystats.cluster.certificates.site_keys import load_public_keys
+from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient
+from stickystats.coordinator.state.commands import UpdateSite
+from stickystats.coordinator.state.registry.overview import DatasetOverview
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.times import format_time
+from stickystats.query.schema.model import load_schema
+from stickystats.runtime.net.certificates import get_fingerprint
+
+app = typer.Typer(
+    help="Create a network, invite sites, and manage datasets and rosters.", no_args_is_help=True
+)
+app.add_typer(ledgers.network_app)
+
+CoordinatorDirectory = Annotated[
+    Path, typer.Argument(metavar="COORDINATOR_DIRECTORY", help="The coordinator's directory.")
+]
+SiteName = Annotated[str, typer.Argument(help="Lower-case letters, digits and hyphens.")]
+SchemaFile = Annotated[Path, typer.Option("--schema", metavar="FILE", help="Names the dataset.")]
+
+
+class BudgetUnit(StrEnum):
+    rho = "rho"
+    epsilon = "epsilon"
+
+
+@app.command("init")
+def create_network(
+    directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    replicas: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
+) -> None:
+    """Create the coordinator of a network with no sites, and client.toml."""
+    network.init_network(directory, replicas, base_port, parse_hosts(hosts))
+    print(f"Created the coordinator in {directory}.")
+    print(f"The administrator's token is in {directory / network.CLIENT_CONFIG_NAME}.")
+    if hosts is None:
+        print("It listens on loopback; sites on other machines need a network made with --hosts.")
+    print(f"Next: stickystats cluster up {directory}")
+
+
+@app.command("create-dataset")
+def create_dataset(
+    directory: CoordinatorDirectory,
+    schema_file: SchemaFile,
+    unit: Annotated[BudgetUnit, typer.Option(help="Of every budget; final.")] = BudgetUnit.rho,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Create a dataset with an empty roster."""
+    schema = load_schema(schema_file)
+    OperatorClient(directory, timeout_s).create_dataset(schema, unit.value)
+    print(f"Created dataset {schema.dataset}, with budgets in {unit}.")
+    print(f"Next: stickystats network roster {directory} --dataset {schema.dataset} --add SITE")
+
+
+@app.command("extend-schema")
+def extend_schema(
+    directory: CoordinatorDirectory,
+    schema_file: SchemaFile,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Offer a schema version that adds columns, category values or code declarations."""
+    schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
+    client.extend_schema(schema)
+    _print_dataset(client.get_dataset(schema.dataset))
+
+
+@app.command("invite")
+def invite_site(
+    directory: CoordinatorDirectory,
+    site: SiteName,
+    output: Annotated[Path, typer.Option(metavar="FILE", help="A new file for the invitation.")],
+    days: Annotated[
+        float, typer.Option(min=0, max=network.MAX_INVITATION_LIFETIME.days, help="Its lifetime.")
+    ] = network.DEFAULT_INVITATION_LIFETIME.days,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Issue a single-use invitation, which replaces the site's earlier one."""
+    invitation = OperatorClient(directory, timeout_s).invite_site(site, output, timedelta(days))
+    print(f"Wrote the invitation of {site} to {output}. It expires at {invitation.expires_at}.")
+    print("It is a secret until it is used: send it to the steward over a confidential channel.")
+    print(f"Coordinator fingerprint: {get_fingerprint(invitation.coordinator_authority.encode())}")
+
+
+@app.command("roster")
+def change_roster(
+    directory: CoordinatorDirectory,
+    dataset: DatasetOption,
+    add: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
+    drop: Annotated[list[str] | None, typer.Option(metavar="SITE", help="Repeatable.")] = None,
+    discards_proposal: Annotated[
+        bool, typer.Option("--withdraw", help="First withdraw the proposed roster.")
+    ] = False,
+    abandons_releases: Annotated[
+        bool,
+        typer.Option(
+            "--abandon", help="End the decided releases for which an approved drop waits."
+        ),
+    ] = False,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show a dataset's roster, or propose a change, which every remaining steward must approve."""
+    client = OperatorClient(directory, timeout_s)
+    if add or drop or discards_proposal:
+        client.change_roster(dataset, add or (), drop or (), discards_proposal)
+    if abandons_releases:
+        _abandon_releases(client, client.get_dataset(dataset), is_confirmed)
+    (print_json if as_json else _print_dataset)(client.get_dataset(dataset))
+
+
+def _abandon_releases(client: OperatorClient, dataset: DatasetOverview, is_confirmed: bool) -> None:
+    if not dataset.holding_releases:
+        raise ValueError(f"no release holds an approved roster change of {dataset.name!r}")
+    total = sum(parse_amount(release.cost) for release in dataset.holding_releases)
+    with redirect_stdout(sys.stderr):  # Standard output can be JSON.
+        _print_holding_releases(dataset)
+        print(
+            f"Each site loses up to {dataset.unit} {format_amount(total)} of its budget, and no "
+            "analyst gets these releases. Requesting them again is charged again."
+        )
+        confirm_action("Abandon them?", is_confirmed)
+    client.abandon_releases(dataset)
+
+
+@app.command("update-site")
+def update_site(
+    directory: CoordinatorDirectory,
+    file: Annotated[Path, typer.Argument(help="From the steward's `site export-keys`.")],
+    is_confirmed: YesOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Register a site's new keys or authority. Every steward must approve new keys."""
+    keys, client = load_public_keys(file), OperatorClient(directory, timeout_s)
+    print(keys.format_fingerprints())
+    confirm_action("Has the steward confirmed these over another channel?", is_confirmed)
+    client.submit_command(UpdateSite(keys.member, keys.authority.encode()))
+    print(f"Updated {keys.member.name}.")
+    for dataset in client.get_overview().datasets:
+        if dataset.proposed_roster is not None:
+            print()
+            _print_dataset(dataset)
+
+
+@app.command("remove")
+def remove_site(
+    directory: CoordinatorDirectory,
+    site: SiteName,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Even if a roster lists it; its releases then wait.")
+    ] = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Disconnect a site, refuse its certificates from now on, and revoke its invitation."""
+    OperatorClient(directory, timeout_s).remove_site(site, is_forced)
+    print(f"Removed {site}.")
+
+
+@app.command("confirm-sites")
+def confirm_sites(
+    directory: CoordinatorDirectory,
+    removed_sites: RemovedSitesOption = None,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Let the sites connect again, if an interrupted quorum override has left them suspended.
+
+    After a reboot of the coordinator, also accept changes without waiting for the absent sites.
+    """
+    OperatorClient(directory, timeout_s).confirm_sites(removed_sites or ())
+    print("Every site that is not removed can connect, and nothing waits for a site's report.")
+
+
+@app.command("status")
+def show_status(
+    directory: CoordinatorDirectory,
+    as_json: JsonOption = False,
+    timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
+) -> None:
+    """Show sites, invitations and datasets, and who has yet to approve or publish."""
+    overview = OperatorClient(directory, timeout_s).get_overview()
+    if as_json:
+        return print_json(overview)
+    rows = [
+        [
+            site.name,
+            site.state,
+            site.fingerprint,
+            site.invitation_expires_ms and format_time(site.invitation_expires_ms),
+        ]
+        for site in overview.sites
+    ]
+    print_table(["site", "state", "key fingerprint", "invitation expires"], rows, text_count=4)
+    for dataset in overview.datasets:
+        print()
+        _print_dataset(dataset)
+
+
+def _print_dataset(dataset: DatasetOverview) -> None:
+    print(f"Dataset {dataset.name}: {dataset.unit}, schema version {dataset.schema_version}")
+    if dataset.roster_version:
+        print(f"Active roster: version {dataset.roster_version}, {dataset.roster}")
+    if dataset.proposed_roster is not None:
+        print(f"Proposed roster: version {dataset.roster_version + 1}, {dataset.proposed_roster}")
+    rows = [
+        [site.name, site.membership, site.snapshot, ", ".join(site.pending_steps) or None]
+        for site in dataset.sites
+    ]
+    print_table(["site", "membership", "snapshot", "has yet to"], rows, text_count=4)
+    if dataset.holding_releases:
+        _print_holding_releases(dataset)
+        print("They finish once their sites are up. `network roster --abandon` ends them instead.")
+
+
+def _print_holding_releases(dataset: DatasetOverview) -> None:
+    print("The approved roster waits for these decided releases, which need a dropped site:")
+    rows = [[release.id, release.analyst, release.cost] for release in dataset.holding_releases]
+    print_table(["release", "analyst", dataset.unit], rows, text_count=2)

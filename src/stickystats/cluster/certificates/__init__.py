@@ -1,0 +1,1 @@
+"""Renews, revokes and replaces a group's certificates and keys."""

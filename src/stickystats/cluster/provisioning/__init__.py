@@ -1,0 +1,1 @@
+"""Creates the directories, addresses and configuration of groups."""

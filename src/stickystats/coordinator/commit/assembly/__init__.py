@@ -1,0 +1,1 @@
+"""Collects a batch's sealed replies, and assembles them into documents."""

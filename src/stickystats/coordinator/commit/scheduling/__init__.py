@@ -1,0 +1,1 @@
+"""Selects the attempts that start next, their batches and the replicas that run them."""

@@ -1,0 +1,85 @@
+"""Checks a request against the policies that the sites have reported.
+
+Each site checks its own policy when it votes. Refusing here first keeps a request that one site
+forbids from causing a scan and a log entry at every other site.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from stickystats.coordinator.state.accounting.budgets import Sites
+from stickystats.coordinator.state.accounting.ledger import Ledger
+from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
+from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.protocol.messages import Policy, Refusal
+from stickystats.protocol.policy import check_draws, check_period_cap, check_requester
+
+
+class _Draw(NamedTuple):
+    cost: str
+    columns: Sequence[str]
+
+
+def _check_version_0_cost(policy: Policy, draw: _Draw) -> None:
+    """Under `rules_version` 0, comparing a cost of 1e30 or more with a cap raises ValueError."""
+    if set(draw.columns).isdisjoint(policy.forbidden_columns):
+        parse_amount(draw.cost)
+
+
+class SitePolicies:
+    def __init__(
+        self, state: CoordinatorState, registry: Registry, archive: Archive, ledger: Ledger
+    ) -> None:
+        self._state = state
+        self._archive = archive
+        self._ledger = ledger
+        self._registry = registry
+        # A cache, by dataset. Most sites share a policy, which is then checked once.
+        self._groups: dict[str, tuple[Sites, dict[Policy, list[str]]]] = {}
+
+    def clear_cache(self) -> None:
+        """Call after a change of any site's policy."""
+        self._groups.clear()
+
+    def find_refusals(self, command: Admit, request: Request) -> dict[str, Refusal]:
+        """Return, by site, why it would refuse. Only a site knows its spending in a period."""
+        if command.columns is None:
+            return {}
+        unit = self._registry.get_dataset(request.dataset).unit
+        all_sites = self._archive.get_network(request.network_snapshot_id).record.sites
+        draws = [_Draw(format_amount(max(request.costs.values(), default=0)), command.columns)]
+        refusals: dict[str, Refusal] = {}
+        added_costs = None
+        for policy, sites in self._group_sites(request.dataset, all_sites).items():
+            refusal = check_requester(policy, command.analyst, command.purpose)
+            checks_cap = not (refusal or policy.is_paused) and policy.statistic_cap is not None
+            if checks_cap and not self._state.rules_version:
+                _check_version_0_cost(policy, draws[0])
+            if refusal := refusal or check_draws(policy, unit, draws):
+                refusals |= dict.fromkeys(sites, refusal)
+            elif check_period_cap(policy, unit, sum(request.costs.values()), None):
+                added_costs = added_costs or self._ledger.get_demand(request).unreserved
+                for site in sites:
+                    if refusal := check_period_cap(
+                        policy, unit, added_costs.get_amount(site), None
+                    ):
+                        refusals[site] = refusal
+        return dict(sorted(refusals.items()))
+
+    def check_request(self, command: Admit, request: Request) -> None:
+        if refusals := self.find_refusals(command, request):
+            details = [f"{site}: {refusal.detail}" for site, refusal in refusals.items()]
+            raise Refused("site_policy", describe_sites(details), tuple(refusals))
+
+    def _group_sites(self, dataset: str, sites: Sites) -> dict[Policy, list[str]]:
+        cached_sites, groups = self._groups.get(dataset, (None, {}))
+        if cached_sites is not sites:
+            groups = {}
+            for site in sites:
+                if (view := self._registry.get_view(site, dataset)) is not None:
+                    groups.setdefault(view.policy, []).append(site)
+            self._groups[dataset] = (sites, groups)
+        return groups

@@ -1,0 +1,83 @@
+"""Ends an open request with a refusal, and selects what each reader of its id may learn.
+
+A refusal for a block, a missing purpose or a quota is *personal*: it concerns one requester, and
+says nothing about another analyst's equal request.
+"""
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.state.admission.open_requests import OpenRequests
+from stickystats.coordinator.state.admission.saved_release_lookup import add_earlier_release
+from stickystats.coordinator.state.archive import Archive, RefusedRelease
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
+from stickystats.protocol.messages import Refusal
+from stickystats.protocol.policy import is_requester_refusal
+
+PERSONAL_DETAIL = (
+    "the request was refused for a reason that concerns only the analyst who sent it; "
+    "send it to get your own answer"
+)
+
+
+class QuotaExceeded(Refused):
+    """No requester's quota can ever cover the request."""
+
+    def __init__(self, details: dict[str, str]) -> None:
+        """`details` are by analyst."""
+        super().__init__("quota_exceeded", next(iter(details.values())))
+        self.refusals = {name: Refusal("quota_exceeded", text) for name, text in details.items()}
+
+
+def refuse_request(
+    state: CoordinatorState,
+    archive: Archive,
+    queue: OpenRequests,
+    request: Request,
+    refusal: Refusal,
+) -> None:
+    """`refusal` is for every reader who has none in `request.personal_refusals`."""
+    if not request.is_legacy:
+        refusal = add_earlier_release(state, archive, request, refusal)
+    archive.put_refusal(request.release_id, refusal, request.personal_refusals)
+    archive.clear_inherited_contexts(request.release_id)
+    if refusal.code == "unavailable":
+        for key_group in request.key_groups:
+            archive.abort_key_group(key_group)
+    else:
+        _release_keys(state, archive, queue, request)
+    queue.remove_request(request)
+
+
+def _release_keys(
+    state: CoordinatorState, archive: Archive, queue: OpenRequests, request: Request
+) -> None:
+    """If the entries that a rollback lost have published `request`, its recovery rebinds them."""
+    is_recoverable, key_groups = state.predates_rollback(request), list(request.key_groups)
+    if is_recoverable and request.idempotency_keys:
+        key_groups.append(queue.allocate_sequence())
+    for idempotency_id in request.idempotency_keys:
+        record = archive.get_idempotency(idempotency_id) if is_recoverable else None
+        archive.put_idempotency(
+            idempotency_id, record and replace(record, key_group=key_groups[-1])
+        )
+    for key_group in key_groups:
+        archive.release_key_group(key_group)
+    if is_recoverable and key_groups:
+        archive.add_recoverable_key_groups(request.release_id, key_groups)
+
+
+def redact_refusal(refusal: Refusal) -> Refusal:
+    """A combined refusal can have the code of another site's cause, which the text omits."""
+    code = refusal.code if refusal.code == "quota_exceeded" else "site_policy"
+    return replace(refusal, code=code, detail=PERSONAL_DETAIL, sites=())
+
+
+def select_refusal(release: RefusedRelease, analyst: str, is_administrator: bool) -> Refusal:
+    refusal, personal = release.refusal, release.personal_refusals
+    if analyst in personal:
+        return replace(personal[analyst], earlier=refusal.earlier)
+    if is_administrator and personal and refusal.detail == PERSONAL_DETAIL:
+        return replace(next(reversed(personal.values())), earlier=refusal.earlier)
+    # Versions up to 0.5.0 stored a personal refusal for every reader.
+    is_personal = refusal.code == "quota_exceeded" or is_requester_refusal(refusal)
+    return redact_refusal(refusal) if is_personal and not is_administrator else refusal

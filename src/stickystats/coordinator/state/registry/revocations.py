@@ -1,0 +1,93 @@
+"""Keeps revoked tokens, invitations and sites out after a rollback of the coordinator.
+
+Each credential has an id. The coordinator sends the ids of the revoked ones to every site, which
+logs them, and reports any that the coordinator later omits. An id is a hash over a secret that the
+coordinator holds, so a site learns nothing from it, and cannot derive that of a live credential.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.registry.analysts import Analysts
+from stickystats.coordinator.state.registry.sites import remove_site
+from stickystats.protocol.messages import MAX_REVOCATION_IDS, REVOCATION_ID_BYTES
+from stickystats.query.identity import hash_fields
+
+_PEM_END = b"-----END CERTIFICATE-----"
+
+
+def select_lost_ids(state: CoordinatorState, ids: Iterable[bytes]) -> tuple[bytes, ...]:
+    """Return those of `ids` whose credential is not revoked here."""
+    live_ids = _list_ids(state, state.analysts, state.sites | state.invitations)
+    return tuple(sorted(set(ids).intersection(live_ids).difference(state.revocation_ids)))
+
+
+@contextmanager
+def track_revocations(state: CoordinatorState, command: commands.Command) -> Iterator[None]:
+    """Record the credentials that `command`, which the body applies, revokes."""
+    analysts: Iterable[str] = ()
+    sites: Iterable[str] = ()
+    match command:
+        case commands.SetToken():
+            analysts = [command.name] if command.name in state.analysts else []
+        case commands.InviteSite() | commands.RemoveSite():
+            sites = [command.site]
+        case commands.RedeemInvitation() | commands.UpdateSite():
+            sites = [command.member.name]
+        case commands.RecordLostRevocations():
+            analysts, sites = state.analysts, state.sites | state.invitations
+    previous_ids = _list_ids(state, analysts, sites)
+    yield
+    live_ids = set(_list_ids(state, analysts, sites))
+    revoked_ids = [item for item in previous_ids if item not in live_ids]
+    if revoked_ids and state.rules_version >= 1:
+        state.revocation_ids += revoked_ids
+        del state.revocation_ids[:-MAX_REVOCATION_IDS]
+        state.offer_version += 1
+
+
+def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterable[bytes]) -> None:
+    lost_ids = set(ids).difference(state.revocation_ids)
+    for name in state.analysts:
+        if lost_ids.intersection(_list_ids(state, [name], ())):
+            analysts.clear_token(name)
+    for name, invitation in list(state.invitations.items()):
+        if not invitation.is_used and _get_site_id(state, name, b"invitation") in lost_ids:
+            del state.invitations[name]
+    for name, site in state.sites.items():
+        certificates = _split_certificates(site.authority)
+        retained = [pem for pem in certificates if _get_site_id(state, name, pem) not in lost_ids]
+        if certificates and _get_site_id(state, name, b"membership") in lost_ids:
+            remove_site(state, commands.RemoveSite(name), ())
+        elif retained != certificates:
+            site.authority = b"".join(b"%b\n%b\n" % (pem, _PEM_END) for pem in retained)
+            site.is_authority_lost = not retained
+
+
+def _list_ids(
+    state: CoordinatorState, analysts: Iterable[str], sites: Iterable[str]
+) -> list[bytes]:
+    ids = [
+        hash_fields("revoked token", token_hash)[:REVOCATION_ID_BYTES]
+        for name in analysts
+        if (token_hash := state.analysts[name].token_hash) is not None
+    ]
+    for name in sites:
+        if name in state.invitations and not state.invitations[name].is_used:
+            ids.append(_get_site_id(state, name, b"invitation"))
+        if name in state.sites and (authority := state.sites[name].authority):
+            subjects = (b"membership", *_split_certificates(authority))
+            ids += [_get_site_id(state, name, subject) for subject in subjects]
+    return ids
+
+
+def _get_site_id(state: CoordinatorState, name: str, subject: bytes) -> bytes:
+    """A site that joins again has another invitation, and so other ids."""
+    secret = state.invitations[name].certificate_hash if name in state.invitations else b""
+    return hash_fields("revoked site", name.encode(), secret, subject)[:REVOCATION_ID_BYTES]
+
+
+def _split_certificates(authority: bytes) -> list[bytes]:
+    return [part.strip() for part in authority.split(_PEM_END) if part.strip()]

@@ -1,0 +1,156 @@
+"""A dataset's schema versions, and their relation to those that the sites have approved.
+
+Each side numbers its own versions, and after a rollback here the numbers differ. So a site's schema
+is identified by its digest, which maps to the first version here that has all of its values. Under
+any earlier version, a negated condition would omit some of the site's rows.
+
+`Dataset.schema_aliases` has that version for a schema which is not itself a version here. A version
+is withdrawn if no steward had approved it when a recovered version replaced it.
+"""
+
+from bisect import bisect_left
+from hashlib import sha256
+
+from stickystats.coordinator.state.model import CoordinatorState, Dataset
+from stickystats.protocol.messages import DatasetView
+from stickystats.protocol.schema_transfer import (
+    MAX_SCHEMA_BYTES,
+    MAX_TOTAL_SCHEMA_BYTES,
+    find_schema,
+    get_schema_digest,
+)
+from stickystats.query.schema.model import (
+    InvalidSchema,
+    Schema,
+    decode_schema,
+    is_schema_subset,
+)
+
+
+def get_schema_versions(dataset: Dataset) -> dict[bytes, int]:
+    """Return the version for each known digest."""
+    versions: dict[bytes, int] = {}
+    for version, schema in enumerate(dataset.schemas, 1):
+        if version not in dataset.withdrawn_schema_versions:
+            versions.setdefault(get_schema_digest(schema), version)
+    return dataset.schema_aliases | versions
+
+
+def find_snapshot_version(dataset: Dataset, view: DatasetView, snapshot: str) -> int | None:
+    """Return the version here for a site's snapshot, or `None` if its schema is unknown."""
+    number = view.snapshots[snapshot].schema_version
+    if not view.schema_digests:  # The site compares the digests itself, before it votes.
+        return number if number <= len(dataset.schemas) else None
+    if not 1 <= number <= len(view.schema_digests):
+        return None
+    digest = view.schema_digests[number - 1]
+    if (
+        number <= len(dataset.schemas)
+        and get_schema_digest(dataset.schemas[number - 1]) == digest
+        and number not in dataset.withdrawn_schema_versions
+    ):
+        return number
+    return get_schema_versions(dataset).get(digest)
+
+
+def find_schema_content(dataset: Dataset, digest: bytes) -> bytes | None:
+    return find_schema((*dataset.schemas, *dataset.aliased_schemas), digest)
+
+
+def list_offered_digests(dataset: Dataset) -> tuple[bytes, ...]:
+    """Return the newest versions that fit one entry of a site's log, oldest first."""
+    digests: list[bytes] = []
+    size_bytes = 0
+    for version in reversed(_list_live_versions(dataset)):
+        size_bytes += len(schema := dataset.schemas[version - 1])
+        if digests and size_bytes > MAX_SCHEMA_BYTES:
+            break
+        digests.append(get_schema_digest(schema))
+    return tuple(reversed(digests))
+
+
+def has_latest_schema(dataset: Dataset, view: DatasetView) -> bool:
+    if not view.schema_digests:
+        return view.schema_count >= len(dataset.schemas)
+    return view.schema_digests[-1] == get_schema_digest(dataset.schemas[-1])
+
+
+def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
+    if state.rules_version < 1:
+        return
+    if len(schema) > MAX_SCHEMA_BYTES:
+        raise ValueError(f"the schema has {len(schema):,} bytes; the limit is {MAX_SCHEMA_BYTES:,}")
+    total_bytes = len(schema) + sum(
+        len(other)
+        for dataset in state.datasets.values()
+        for other in (*dataset.schemas, *dataset.aliased_schemas)
+    )
+    if total_bytes > MAX_TOTAL_SCHEMA_BYTES:
+        raise ValueError(
+            f"the schema versions of all datasets would have {total_bytes:,} bytes; "
+            f"the limit is {MAX_TOTAL_SCHEMA_BYTES:,}"
+        )
+
+
+def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> None:
+    """Versions up to 0.3.0, whose logs have no incarnation, refused every change of a pattern."""
+    if state.incarnation_term or state.rules_version:
+        return
+    for column in old.columns:
+        if column.pattern != new.get_column(column.name).pattern:
+            raise InvalidSchema(f"column {column.name!r}: pattern cannot change")
+
+
+def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_append: bool) -> None:
+    """Make a site's schema known, or raise `ValueError` before any change."""
+    dataset, digest = state.datasets[name], sha256(encoded).digest()
+    if digest in get_schema_versions(dataset):
+        return
+    check_schema_size(state, encoded)
+    schema, live_versions = decode_schema(encoded), _list_live_versions(dataset)
+
+    def decode_version(version: int) -> Schema:
+        return decode_schema(dataset.schemas[version - 1])
+
+    index = bisect_left(
+        live_versions, True, key=lambda n: is_schema_subset(schema, decode_version(n))
+    )
+    is_latest_included = is_schema_subset(decode_version(live_versions[-1]), schema)
+    if index < len(live_versions) and not (may_append and is_latest_included):
+        dataset.schema_aliases[digest] = live_versions[index]
+        dataset.aliased_schemas.append(encoded)
+        return
+    approved_version = _get_approved_version(state, name)
+    if not may_append or not is_schema_subset(decode_version(approved_version), schema):
+        raise ValueError(
+            f"no schema version of {name!r} has every column and value that the site has approved; "
+            "the operator must add them with `network extend-schema`"
+        )
+    if not is_latest_included:
+        dataset.withdrawn_schema_versions += [n for n in live_versions if n > approved_version]
+    dataset.schemas.append(encoded)
+
+
+def list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, ...]:
+    numbered_schemas = dataset.schemas[: view.schema_count]
+    return view.schema_digests or tuple(map(get_schema_digest, numbered_schemas))
+
+
+def _get_approved_version(state: CoordinatorState, name: str) -> int:
+    """Return the highest version that any steward has approved."""
+    versions = get_schema_versions(dataset := state.datasets[name])
+    return max(
+        (
+            versions.get(item, 1)
+            for site in state.sites.values()
+            if name in site.datasets
+            for item in list_approved_digests(dataset, site.datasets[name])
+        ),
+        default=1,
+    )
+
+
+def _list_live_versions(dataset: Dataset) -> list[int]:
+    """Each of these versions has every column and value of those before it."""
+    versions = range(1, len(dataset.schemas) + 1)
+    return [version for version in versions if version not in dataset.withdrawn_schema_versions]

@@ -1,0 +1,1 @@
+"""File operations that the runtime and the store share."""

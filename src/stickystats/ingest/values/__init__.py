@@ -1,0 +1,1 @@
+"""Parses and validates the values of a column."""

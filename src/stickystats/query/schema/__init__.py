@@ -1,0 +1,1 @@
+"""A dataset's declared columns, units and code systems."""

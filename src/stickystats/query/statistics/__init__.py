@@ -1,0 +1,1 @@
+"""Canonical statistics: their encoding, validation, cost and description."""

@@ -1,0 +1,53 @@
+"""Likely mistakes in a valid statistic. They follow from public data alone, never from rows."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from stickystats.query.canonical.predicate import FALSE, HasCode, Or, iterate_leaves
+from stickystats.query.schema.code_systems import CODE_SYSTEMS
+from stickystats.query.schema.codes import DEFAULT_SYSTEMS
+from stickystats.query.schema.model import Column
+from stickystats.query.statistics.empty_cells import EmptyCellFinder
+from stickystats.query.statistics.model import CasesAxis, Statistic
+
+
+class StatisticWarning(msgspec.Struct, frozen=True):
+    code: str
+    detail: str
+
+
+def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[StatisticWarning]:
+    cases = [case for axis in statistic.axes if isinstance(axis, CasesAxis) for case in axis.cases]
+    conditions = {"the filter": statistic.where}
+    conditions |= {f"case {number}": case for number, case in enumerate(cases, 1)}
+    name = next((name for name, item in conditions.items() if item == FALSE), None)
+    if name := name or finder.describe_empty_cells(statistic):
+        yield StatisticWarning(
+            "matches_nobody", f"{name} can match nobody, so that answer would be noise alone"
+        )
+    leaves = iterate_leaves(Or(tuple(conditions.values())))
+    leaves_by_code = {
+        code: leaf for leaf in leaves if isinstance(leaf, HasCode) for code in leaf.codes
+    }
+    parent_codes = (
+        code
+        for code in sorted(leaves_by_code, key=len)  # The shortest is the likeliest prefix.
+        if _can_have_subdivisions(finder.schema.get_column(leaves_by_code[code].column), code)
+    )
+    if code := next(parent_codes, None):
+        yield StatisticWarning(
+            "exact_code",
+            f"{code!r} matches only that exact code; to match every code that starts with it, "
+            f"write {code + '*'!r}",
+        )
+
+
+def _can_have_subdivisions(column: Column, code: str) -> bool:
+    """A pattern does not say whether its codes have a hierarchy, so only ICD-10 and ATC count."""
+    systems = [CODE_SYSTEMS[column.system]] if column.system else DEFAULT_SYSTEMS
+    return any(
+        system.has_prefixes and system.normalize(code + character, is_prefix=True)
+        for system in systems
+        for character in "0A"
+    )

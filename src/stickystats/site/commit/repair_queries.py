@@ -1,0 +1,216 @@
+"""Answers the queries of a coordinator that recovers what a rollback lost.
+
+Values leave only for a release id that this site's own audit trail shows as committed, and only if
+its ledger has charged them. That id covers the roster, so the seal is the one that the site had
+agreed to: the values open only if every other member has committed the same release.
+
+A release that `site restore` added rests on the coordinator's word, and has no values. So the site
+first computes its draws again and votes on it, as on a new request that costs nothing.
+"""
+
+from collections.abc import Sequence
+from itertools import compress
+
+from msgspec.structs import replace
+
+from stickystats.consensus.interface import Records
+from stickystats.protocol import repair_messages as recovery
+from stickystats.protocol.messages import (
+    DECODE_ERRORS,
+    MAX_SEALED_BYTES,
+    Prepare,
+    ReleaseRequest,
+    Restriction,
+    decode_network_snapshot,
+)
+from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
+from stickystats.protocol.seal import SiteValues
+from stickystats.query.identity import (
+    get_draw_ids,
+    get_network_snapshot_id,
+    get_release_id,
+    list_drawn_ids,
+)
+from stickystats.site.commit.responder import Responder
+from stickystats.site.commit.sealing import ReplySealer
+from stickystats.site.state.audit import (
+    UNPUBLISHED_KIND,
+    AuditEvent,
+    decode_audit_event,
+)
+from stickystats.site.state.machine import SiteMachine
+from stickystats.site.state.rosters import find_roster
+
+RESTORED_KIND = "restore_release"
+RESTORED_KINDS = (RESTORED_KIND, "restore_charges")
+EVENT_KINDS: dict[str, recovery.EventKind] = {
+    "prepare": "vote",
+    "commit": "commit",
+    UNPUBLISHED_KIND: "abort",
+    RESTORED_KIND: "restore",
+    "restore_charges": "restore",
+}
+
+
+class HistoryReader:
+    def __init__(
+        self, machine: SiteMachine, records: Records, sealer: ReplySealer, responder: Responder
+    ) -> None:
+        self._responder = responder
+        self._machine = machine
+        self._records = records
+        self._sealer = sealer
+
+    def answer_query(self, query: recovery.Query) -> object:
+        datasets = self._machine.state.datasets
+        match query:
+            case recovery.ListDatasets():
+                return {
+                    name: recovery.JoinedDataset(
+                        dataset.lineage,
+                        dataset.unit,
+                        tuple(map(get_schema_digest, dataset.schemas)),
+                        dataset.roster_versions,
+                    )
+                    for name, dataset in datasets.items()
+                }
+            case recovery.ReadSchema(schema_range):
+                dataset = datasets.get(schema_range.dataset)
+                schema = find_schema(dataset.schemas if dataset else (), schema_range.digest)
+                return read_schema_part(schema, schema_range)
+            case recovery.ReadRoster():
+                return find_roster(self._records, query.roster_id)
+            case recovery.ListNetworks():
+                networks, next_start = self._machine.networks.read_page(query.start)
+                return recovery.NetworkPage(tuple(networks), next_start)
+            case recovery.ListCommits():
+                return self._list_commits(query)
+            case recovery.ReadCommits():
+                return self._read_commits(query)
+            case recovery.SealReleases():
+                return self._seal_releases(query.releases)
+            case recovery.RepeatReleases():
+                return self._repeat_releases(query)
+
+    def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
+        is_pending = is_postponed = False
+        unstarted_ids = self._responder.unstarted_repeat_ids
+        for release in query.releases:
+            event = self._find_event(release.commit_sequence, RESTORED_KIND)
+            if event is None or not self._needs_repeat(event):
+                continue
+            if not query.is_poll:
+                unstarted_ids.add(event.release_id)
+            if event.release_id in unstarted_ids and not is_postponed:
+                fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
+                request = ReleaseRequest(
+                    *(0, event.release_id, *fields),
+                    requires_charged_draws=True,
+                    restrictions=(Restriction((self._machine.name,), event.restricted_ids),),
+                )
+                if self._responder.start_repeat(Prepare(event.dataset, 0, (request,))):
+                    unstarted_ids.remove(event.release_id)
+                else:
+                    is_postponed = True
+            is_pending |= self._responder.is_repeat_pending(event.release_id)
+        return is_pending or is_postponed
+
+    def _needs_repeat(self, event: AuditEvent) -> bool:
+        restoration = self._machine.administration.restoration
+        return event.kind == RESTORED_KIND and not restoration.is_release_repeated(event.release_id)
+
+    def _list_commits(self, query: recovery.ListCommits) -> recovery.CommitPage:
+        audit, has_lost_time = self._machine.audit, self._machine.state.has_lost_time
+        events: list[recovery.AttemptEvent] = []
+        size_bytes = 0
+        for index, (sequence, _, encoded) in enumerate(audit.scan(query.start_sequence)):
+            if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
+                return recovery.CommitPage(tuple(events), sequence, has_lost_time)
+            size_bytes += len(encoded)
+            event = decode_audit_event(encoded)
+            if (kind := EVENT_KINDS.get(event.kind)) and (event.release_id or event.definitions):
+                supersedes = event.decision.supersedes if event.decision else ()
+                fields = (event.release_id, event.attempt, max(0, event.time_ms), supersedes)
+                events.append(recovery.AttemptEvent(sequence, kind, *fields))
+        return recovery.CommitPage(tuple(events), None, has_lost_time)
+
+    def _read_commits(self, query: recovery.ReadCommits) -> list[recovery.CommitRecord]:
+        records, size_bytes = [], 0
+        for vote_sequence, sequence in query.sequences:
+            vote = self._find_event(vote_sequence, "prepare", *RESTORED_KINDS)
+            commit = self._find_event(sequence, "commit", *RESTORED_KINDS)
+            if vote is None or commit is None or size_bytes >= recovery.MAX_PAGE_BYTES:
+                break
+            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose)
+            vote = vote if vote.release_id else self._select_charged_draws(vote)
+            records.append(
+                recovery.CommitRecord(
+                    *(sequence, commit.attempt, max(0, commit.time_ms), commit.kind != "commit"),
+                    *(commit.decision, vote.dataset, vote.snapshot, vote.definitions),
+                    *(vote.restricted_ids, vote.analyst, vote.purpose),
+                )
+            )
+        return records
+
+    def _select_charged_draws(self, event: AuditEvent) -> AuditEvent:
+        """A restore also lists the draws that it only reserves, and names no analyst."""
+        drawn_ids = list_drawn_ids(event.definitions, event.restricted_ids)
+        lineage = self._machine.state.datasets[event.dataset].lineage
+        draws = map(self._machine.ledger.get_draw, get_draw_ids(lineage, event.snapshot, drawn_ids))
+        mask = [draw is not None and draw.state == "charged" for draw in draws]
+        return replace(
+            event,
+            analyst="",
+            definitions=tuple(compress(event.definitions, mask)),
+            restricted_ids=tuple(compress(event.restricted_ids, mask)),
+        )
+
+    def _seal_releases(
+        self, releases: Sequence[recovery.CommittedRelease]
+    ) -> recovery.SealedReleases:
+        batch: list[tuple[bytes, SiteValues]] = []
+        unavailable_indexes, size_bytes = [], 0
+        for index, release in enumerate(releases):
+            saved = self._read_values(release) if size_bytes <= MAX_SEALED_BYTES else None
+            # Under a smaller roster's seal, a release would open without the sites that it lacks.
+            if saved is None or (batch and saved[0] != batch[0][0]):
+                unavailable_indexes.append(index)
+            else:
+                batch.append(saved)
+                size_bytes += len(saved[1].values)
+        if unavailable_indexes:
+            return recovery.SealedReleases(b"", tuple(unavailable_indexes))
+        sealer = self._sealer.get_sealer(batch[0][0])
+        return recovery.SealedReleases(sealer.seal_batch([values for _, values in batch]))
+
+    def _read_values(self, release: recovery.CommittedRelease) -> tuple[bytes, SiteValues] | None:
+        """Return the roster id and this site's values, or `None` if they may not leave."""
+        try:
+            network = decode_network_snapshot(release.network_snapshot)
+        except DECODE_ERRORS:
+            return None
+        event = self._find_event(release.commit_sequence, "commit", RESTORED_KIND)
+        if event is None or self._needs_repeat(event):
+            return None
+        if (roster := find_roster(self._records, network.roster_id)) is None:
+            return None
+        network_id = get_network_snapshot_id(network.roster_id, roster.lineage, network.snapshots)
+        if get_release_id(network_id, release.statistic_ids) != event.release_id:
+            return None
+        machine = self._machine
+        snapshot = network.snapshots[roster.site_names.index(machine.name)]
+        drawn_ids = event.restricted_ids or release.statistic_ids
+        draw_ids = get_draw_ids(roster.lineage, snapshot, drawn_ids)
+        record = machine.state.datasets[roster.dataset].snapshots.get(snapshot)
+        draws = map(machine.ledger.get_draw, draw_ids)
+        if record is None or not all(
+            draw is not None and draw.state == "charged" and draw.values_key for draw in draws
+        ):
+            return None
+        values = machine.ledger.read_values(draw_ids)
+        return network.roster_id, SiteValues(event.release_id, snapshot, record.as_of, values)
+
+    def _find_event(self, sequence: int, *kinds: str) -> AuditEvent | None:
+        found_sequence, _, encoded = next(self._machine.audit.scan(sequence), (None, b"", b""))
+        event = decode_audit_event(encoded) if found_sequence == sequence else None
+        return event if event is not None and event.kind in kinds else None

@@ -1,0 +1,73 @@
+"""A pinned repeat of a margin that was pending at a drop, after a restore and a repair."""
+
+import numpy as np
+import pytest
+
+from stickystats.protocol.messages import Commit
+from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
+from tests.simulation import direct
+from tests.simulation.fixtures import DATASET, Table, create_roster
+from tests.support.coordinator_log import build_admit_command
+from tests.support.rollbacks import RestorableCoordinator
+
+SITES = tuple(f"site-{letter}" for letter in "abcdefg")
+DOWN_SITE = SITES[2]
+BODY = {"dataset": DATASET, "statistics": [{"kind": "count", "where": "age >= 1", "margin": 50}]}
+
+
+@pytest.fixture(autouse=True)
+def patch_table_evaluation(monkeypatch):
+    """`Table` evaluates only the simulator's own queries."""
+    monkeypatch.setattr(
+        Table, "evaluate", lambda _, statistics: [np.array([10], np.int64) for _ in statistics]
+    )
+
+
+def publish_during_drop(coordinator):
+    """Decide `BODY`, drop all but two sites before it is published, and return the final id."""
+    with coordinator.withhold_calls(Commit, DOWN_SITE):
+        pending_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
+        coordinator.change_roster(*SITES[:2])
+    release_id = coordinator.machine.get_release(pending_id).release_id
+    assert coordinator.read_document(release_id)
+    return release_id
+
+
+def repeat_pinned_request(coordinator, network_id):
+    body = BODY | {"snapshot": network_id.hex()}
+    return coordinator.apply_command(build_admit_command(coordinator, body)).release_id
+
+
+@pytest.mark.parametrize("is_roster_lost", [False, True])
+def test_repeat_returns_the_recovered_release_after_a_drop_of_four_sites(
+    is_roster_lost, monkeypatch
+):
+    monkeypatch.setattr(direct, "SITE_NAMES", SITES)
+    monkeypatch.setattr(direct, "ROSTER", create_roster(SITES))
+    coordinator = RestorableCoordinator("rho")
+    if not is_roster_lost:
+        coordinator.change_roster(*SITES[:6])
+    with coordinator.roll_back_on_exit():
+        if is_roster_lost:
+            coordinator.change_roster(*SITES[:6])
+        expected_id = publish_during_drop(coordinator)
+        network_id = coordinator.dataset.network_snapshot_id
+    expected_accounts = coordinator.get_site_accounts()
+    coordinator.change_roster(*SITES[:2])
+    assert repeat_pinned_request(coordinator, network_id) == expected_id
+    assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_repeat_ignores_a_recovered_release_with_the_cost_for_the_smaller_roster():
+    coordinator = RestorableCoordinator("rho")
+    with coordinator.roll_back_on_exit():
+        expected_id = publish_during_drop(coordinator)
+        network_id = coordinator.dataset.network_snapshot_id
+        other = RestorableCoordinator("rho")
+        other.change_roster(*SITES[:2])
+        statistic = get_explicit_statistic(build_admit_command(other, BODY))
+        body = BODY | {"statistics": [statistic | {"kind": "count", "where": "age >= 1"}]}
+        coordinator.apply_command(build_admit_command(coordinator, body))
+        assert repeat_pinned_request(coordinator, network_id) == expected_id
+    coordinator.change_roster(*SITES[:2])
+    assert repeat_pinned_request(coordinator, network_id) == expected_id

@@ -1,0 +1,184 @@
+"""A repair changes no roster and adds no redirect. It lists them for the operator."""
+
+import pytest
+
+from stickystats.coordinator.recovery.repair.status import list_repair_problems
+from stickystats.coordinator.state.archive import Redirect
+from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.protocol.messages import Commit
+from stickystats.protocol.repair_messages import RepairReport
+from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.support.repair import (
+    admit_count,
+    assert_recovered,
+    commit_without_document,
+    create_pooled_coordinator,
+    finish_repair,
+    publish_documents,
+    request_repair,
+)
+from tests.support.rollbacks import RestorableCoordinator
+
+FIRST, SECOND = PROBE_QUERIES[:2]
+
+
+@pytest.fixture
+def coordinator():
+    return RestorableCoordinator()
+
+
+def list_status_problems(coordinator):
+    return list(list_repair_problems(coordinator.machine, None))
+
+
+def test_lost_drop_is_listed_until_the_operator_repeats_it(coordinator):
+    roster_id = coordinator.dataset.roster_id
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+        documents = publish_documents(coordinator, [FIRST])
+        network_id = coordinator.dataset.network_snapshot_id
+    assert_recovered(coordinator, documents)
+    assert coordinator.dataset.roster_id == roster_id
+    [notice], [problem] = request_repair(coordinator).notices, list_status_problems(coordinator)
+    assert f"`network roster --dataset {DATASET} --drop site-c`" in notice
+    assert "has lost a roster change" in problem
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))  # It needs no new approval.
+    assert coordinator.dataset.network_snapshot_id == network_id
+    assert request_repair(coordinator) == RepairReport((), ()) and not list_status_problems(
+        coordinator
+    )
+    assert publish_documents(coordinator, [FIRST]) == documents
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdrawn):
+    with coordinator.roll_back_on_exit():
+        coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+        coordinator.approve_offers("site-a")
+        roster_id = coordinator.dataset.proposed_roster_id
+        if is_withdrawn:
+            coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES))
+    report = request_repair(coordinator, "site-a")
+    [notice] = report.notices
+    assert not report.problems
+    assert "--drop site-c" in notice and not list_status_problems(coordinator)
+    assert coordinator.machine.archive.find_roster(roster_id)  # For that site's own restore.
+    assert roster_id not in (coordinator.dataset.roster_id, coordinator.dataset.proposed_roster_id)
+    publish_documents(coordinator, [FIRST])
+
+
+def test_replacement_of_every_site_is_listed_although_the_backup_has_its_withdrawal(coordinator):
+    coordinator.change_roster("site-a")
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[1:]))
+    coordinator.approve_offers("site-b")
+    coordinator.change_roster("site-a")
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[1:])
+        documents = publish_documents(coordinator, [FIRST])
+    assert_recovered(coordinator, documents)
+    [notice] = request_repair(coordinator).notices
+    assert "--add site-b --add site-c --drop site-a" in notice
+
+
+def test_second_restore_activates_no_roster_that_the_first_one_lost(coordinator):
+    coordinator.change_roster("site-a")
+    roster_id = coordinator.dataset.roster_id
+    with coordinator.roll_back_on_exit():
+        with coordinator.roll_back_on_exit():
+            coordinator.change_roster(*SITE_NAMES[1:])
+            documents = publish_documents(coordinator, [FIRST])
+        coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+        coordinator.change_roster("site-a")
+    assert_recovered(coordinator, documents)
+    assert coordinator.dataset.roster_id == roster_id
+
+
+@pytest.mark.parametrize("output", ["sites", "pooled"])
+@pytest.mark.parametrize("remaining_sites", [SITE_NAMES[:2], SITE_NAMES])
+def test_pending_request_gets_its_lost_document_and_keeps_its_key(output, remaining_sites):
+    coordinator = create_pooled_coordinator()
+    release_id = admit_count(coordinator, output)
+    with coordinator.roll_back_on_exit():
+        coordinator.settle_messages()
+        document = coordinator.read_document(release_id)
+        assert document
+        coordinator.change_roster(*remaining_sites)
+        coordinator.publish_snapshot("site-a", "next", retire_previous=True)
+    assert_recovered(coordinator, {release_id: document})
+    assert admit_count(coordinator, output) == release_id
+
+
+def test_lost_redirect_is_listed(coordinator):
+    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, "site-c"):
+        old_id = coordinator.request_release(FIRST)
+        coordinator.change_roster(*SITE_NAMES[:2])
+        new_id = coordinator.machine.get_release(old_id).release_id
+        document = coordinator.read_document(new_id)
+        assert document
+    assert_recovered(coordinator, {old_id: None, new_id: document})
+    notice = request_repair(coordinator).notices[-1]
+    assert f"{old_id.hex()} no longer redirects to {new_id.hex()}" in notice
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_redirect_that_the_log_has_stays(coordinator, is_rebooted):
+    release_id = commit_without_document(coordinator, lambda: coordinator.request_release(FIRST))
+    if is_rebooted:
+        with coordinator.withhold_calls(Commit, "site-c"):
+            coordinator.boot_from_disks(coordinator.copy_disks())
+    with coordinator.withhold_calls(Commit, "site-c"):
+        coordinator.change_roster(*SITE_NAMES[:2])
+    assert isinstance(redirect := coordinator.machine.get_release(release_id), Redirect)
+    with coordinator.roll_back_on_exit():
+        documents = publish_documents(coordinator, [SECOND])
+    assert_recovered(coordinator, documents)
+    assert coordinator.machine.get_release(release_id) == redirect
+
+
+def test_published_document_replaces_the_redirect_of_a_later_drop(coordinator):
+    with coordinator.withhold_calls(Commit, *SITE_NAMES):
+        release_id = coordinator.request_release(FIRST)
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        finish_repair(coordinator)
+        document = coordinator.read_document(release_id)
+        assert document
+    dropped_site = coordinator.sites.pop("site-c")
+    finish_repair(coordinator)
+    [problem] = list_status_problems(coordinator)
+    assert "is closed" in problem and "site-c" in problem
+    coordinator.change_roster(*SITE_NAMES[:2])
+    assert isinstance(coordinator.machine.get_release(release_id), Redirect)
+    coordinator.sites["site-c"] = dropped_site
+    assert_recovered(coordinator, {release_id: document})
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator, is_restore, is_retired):
+    command = create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1], idempotency_key="key")
+    coordinator.boot_from_disks(coordinator.copy_disks(), silent_site="site-c")
+    release_id = coordinator.submit(command).release_id
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=True):
+        coordinator.settle_messages()
+        expected_document = coordinator.read_document(release_id)
+        coordinator.publish_snapshot("site-a", "next", is_retired)
+    assert_recovered(coordinator, {release_id: expected_document})
+    assert coordinator.apply_command(command).release_id == release_id
+
+
+def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
+    with coordinator.roll_back_on_exit():
+        extend_schema(coordinator, create_schema("ab"))
+        coordinator.approve_offers("site-c")
+        coordinator.publish_snapshot("site-c", "next")
+        with coordinator.withhold_calls(Commit, "site-c"):
+            old_id = admit_count(coordinator, "sites")
+            coordinator.settle_messages()
+            coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+            coordinator.approve_offers()
+        release_id = coordinator.machine.get_release(old_id).release_id
+        assert coordinator.machine.admission.is_inherited(release_id, (2, 3))
+    finish_repair(coordinator)
+    assert coordinator.machine.admission.is_inherited(release_id, (2, 3))
