@@ -1,4 +1,7 @@
-"""Known issue: records that cost no budget are never deleted. See journal/bugs/bug-disk-growth.md."""
+"""Known issue: records that cost no budget are never deleted.
+
+See journal/bugs/bug-disk-growth.md.
+"""
 
 from itertools import count
 
