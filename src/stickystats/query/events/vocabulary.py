@@ -1,9 +1,16 @@
 """What the event language needs from a vocabulary."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from stickystats.query.schema.model import Column
+
+
+class VocabularyUnavailable(Exception):
+    """This replica has not fetched and verified the file yet. Any look-up can raise it.
+
+    It says nothing about the request: a site postpones its vote, and the API answers 503.
+    """
 
 
 class Vocabulary(Protocol):
@@ -26,6 +33,10 @@ class Vocabulary(Protocol):
 
     def iterate_source_codes(self, system: str, codes: Collection[str]) -> Iterable[str]:
         """Yield the concepts that have a valid "Maps to" relationship to any of `codes`."""
+
+
+# Maps the digest that a schema pins to its vocabulary, and None to None.
+VocabularySource = Callable[[str | None], Vocabulary | None]
 
 
 def get_vocabulary_system(column: Column) -> str | None:
