@@ -1,6 +1,7 @@
 """Repeats of this run's releases, in the same mix of shapes, with Zipf popularity in each."""
 
 import threading
+import time
 from argparse import ArgumentParser
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -10,6 +11,10 @@ from dataclasses import replace
 from benchmarks.driver import PUBLISHED, Event
 from benchmarks.session import Load, Session
 from benchmarks.traffic import get_zipf_cumulative_weights
+from stickystats.site.commit.reporting import STATUS_INTERVAL_MS
+
+IDLE_INTERVAL_S = 2.5 * STATUS_INTERVAL_MS / 1000
+MAX_IDLE_CHECKS = 10
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -25,7 +30,7 @@ def add_arguments(parser: ArgumentParser) -> None:
 def run_scenario(session: Session) -> None:
     options = session.options
     rate_per_s, duration_s = options.repeat_rate, options.repeat_seconds
-    initial_positions = _read_site_positions(session)
+    initial_positions = _wait_for_idle_sites(session)
     load = time_repeats(session, "repeats", rate_per_s, duration_s)
     fields = {}
     if initial_positions:
@@ -44,6 +49,17 @@ def run_scenario(session: Session) -> None:
     )
     if options.repeat_first_time_rate:
         _compare_first_time_latency(session)
+
+
+def _wait_for_idle_sites(session: Session) -> Counter[str]:
+    """After a release, each site logs the coordinator's position at its next status."""
+    positions = _read_site_positions(session)
+    for _ in range(MAX_IDLE_CHECKS if positions else 0):
+        time.sleep(IDLE_INTERVAL_S)
+        previous_positions, positions = positions, _read_site_positions(session)
+        if positions == previous_positions:
+            break
+    return positions
 
 
 def _read_site_positions(session: Session) -> Counter[str]:
