@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 
 from stickystats.cli.main import create_app
 from stickystats.client.errors import VerificationFailed
-from tests.support.results import EXACT, create_release, encode_roster, sum_moments
+from tests.support.results import EXACT, OUTCOME_SCHEMA, create_release, encode_roster, sum_moments
 
 
 @pytest.fixture
@@ -20,6 +20,10 @@ def run_command(tmp_path, monkeypatch):
         ({"kind": "histogram", "by": axes, **EXACT}, [[10, 20, 30, 40], [0, 0, 0, 100]]),
         ({"kind": "variance", "column": "age", **EXACT}, sums),
     ).save("saved.json")
+    axes = [{"column": "exposed"}, {"column": "outcome"}]
+    site_sums = [9000, 1000, 1000, 1000, 4000, 1000, 1000, 3000]
+    fields = {"kind": "mean", "column": "days", "by": axes, **EXACT}
+    create_release((fields, [site_sums] * 2), schema=OUTCOME_SCHEMA).save("rates.json")
     return lambda line: CliRunner().invoke(create_app(line.split()[0]), line.split())
 
 
@@ -33,6 +37,15 @@ def run_command(tmp_path, monkeypatch):
         ("quantiles saved.json age --probability 0.1 --statistic 0", [6]),
         ("difference saved.json case --first otherwise --second 0 --statistic 0", [120]),
         ("ratio saved.json case --first 0 --second 1 --statistic 0 --by age", [0.5, 30 / 140]),
+        ("sums saved.json --statistic 1", [120]),
+        ("survival saved.json age --event case=0 --max-time 19 --statistic 0", [1, 1 - 10 / 190]),
+        ("rates rates.json --event outcome=true --per 1000 --by exposed", [2, 8]),
+        ("ratio rates.json exposed --first true --second false --rate outcome=true", [4]),
+        (
+            "ratio rates.json exposed --first true --second false --rate outcome=true "
+            "--strata site --standardized --sampling-error",
+            [4],
+        ),
         ("means saved.json --statistic 1", [30]),
         ("standard-deviations saved.json --statistic 1", [10]),
     ],

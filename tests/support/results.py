@@ -8,12 +8,24 @@ import numpy as np
 from stickystats.client.release import Release
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol.document import assemble_document, expand_document
+from stickystats.query.schema.model import parse_schema
 from tests.support.documents import create_assembly_job, create_roster
 from tests.support.query import PATIENTS
 from tests.support.strategies import canonicalize_statistic
 
 # Noise is nonzero with a probability below 1e-40 for the sensitivities that tests use.
 EXACT = {"epsilon": "100000000"}
+OUTCOME_SCHEMA = parse_schema(
+    """
+    dataset = "trials"
+    key = "id"
+    [columns]
+    batch = { type = "integer", min = 0, max = 10000 }
+    days = { type = "integer", min = 0, max = 100 }
+    exposed = { type = "boolean" }
+    outcome = { type = "boolean" }
+    """
+)
 
 
 def create_release(*pairs, schema=PATIENTS, seed=0):

@@ -32,6 +32,7 @@ class TableData:
     is_additive: bool = False
     pooled: Self | None = None
     subset: str = ""
+    time_label_index: int | None = None  # Set for a curve: the index in `labels` of its times.
 
     @property
     def header(self) -> list[str]:

@@ -1,4 +1,4 @@
-"""Figures of tables: bars, steps or a heat map for pooled counts, and forest plots otherwise."""
+"""Figures of tables: bars, steps or a heat map for pooled counts, curves, and forest plots."""
 
 import datetime
 from collections.abc import Callable, Sequence
@@ -57,6 +57,8 @@ def plot_tables(tables: Sequence[TableData]) -> "Figure":
 
 
 def _select_panel(table: TableData) -> _Panel:
+    if table.time_label_index is not None and len(_get_curve_rows(table)) <= MAX_SERIES:
+        return _Panel(_draw_curves, CHART_HEIGHT_INCHES)
     row_count = len(table) + (len(table.pooled) if table.pooled else 0)
     rows_height = MARGIN_HEIGHT_INCHES + ROW_HEIGHT_INCHES * row_count
     if not table.is_additive or table.pooled or not table.labels:
@@ -142,6 +144,32 @@ def _draw_steps(axes: "Axes", table: TableData) -> None:
     _format_count_axis(axes.yaxis)
     if grid.column_name:
         axes.legend(lines, grid.column_labels, title=grid.column_name, **_LEGEND_OPTIONS)
+
+
+def _get_curve_rows(table: TableData) -> dict[tuple[Value, ...], list[int]]:
+    """Return the row indexes of each curve, by its labels other than the time."""
+    columns = [item for index, item in enumerate(table.labels) if index != table.time_label_index]
+    rows: dict[tuple[Value, ...], list[int]] = {}
+    for index in range(len(table)):
+        rows.setdefault(tuple(column.values[index] for column in columns), []).append(index)
+    return rows
+
+
+def _draw_curves(axes: "Axes", table: TableData) -> None:
+    assert table.time_label_index is not None
+    labels = list(table.labels)
+    time_name, times = labels.pop(table.time_label_index)
+    estimates, curve_rows, lines = _get_estimates(table), _get_curve_rows(table), []
+    for indexes in curve_rows.values():
+        estimate, low, high = (array[indexes] for array in estimates)
+        positions = np.array(times)[indexes]
+        lines += axes.plot(positions, estimate, marker=".", linewidth=1)
+        axes.fill_between(positions, low, high, alpha=0.25, linewidth=0)
+    axes.set_xlabel(_escape_text(time_name))
+    axes.grid(alpha=0.3)
+    if labels:
+        title = _join_labels([column.name for column in labels])
+        axes.legend(lines, list(map(_join_labels, curve_rows)), title=title, **_LEGEND_OPTIONS)
 
 
 def _draw_heat_map(axes: "Axes", table: TableData) -> None:

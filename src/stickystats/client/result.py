@@ -19,10 +19,12 @@ if TYPE_CHECKING:
     import pandas
     from matplotlib.figure import Figure
 
-    from stickystats.client.analysis import Analysis
+    from stickystats.client.derived.descriptive import Analysis
+    from stickystats.client.derived.outcomes import OutcomeAnalysis
 
 CASES_AXIS_NAME = "case"
 QUARTILES = (0.25, 0.5, 0.75)
+MAX_FOLLOW_UP_DAYS = 50_000
 
 
 class Estimate(msgspec.Struct, frozen=True, gc=False):
@@ -222,13 +224,69 @@ class Result:
         second: Selection,
         *,
         proportion: tuple[str, Selection] | None = None,
+        rate: tuple[str, Selection] | None = None,
+        strata: str | Sequence[str] | None = None,
+        standardized: bool = False,
         sampling_error: bool = False,
         **grouping: Unpack[Grouping],
     ) -> Table:
-        """As `get_difference`, but divide. The bounds are `None` if the divisor may be zero."""
-        arguments = ("ratio", axis, (first, second), proportion)
+        """As `get_difference`, but divide. The bounds are `None` if the divisor may be zero.
+
+        With `rate`, compare the rates of those cells, as in `get_rates`. With `strata`, which are
+        axes or "site", adjust a ratio of proportions or rates by Mantel and Haenszel's weights,
+        or if `standardized`, divide the first group's events by those that the second's predict.
+        """
+        groups = (axis, (first, second))
+        if rate is None and strata is None and not read_flag("standardized", standardized):
+            compare, arguments = self._analysis.compare_groups, ("ratio", *groups, proportion)
+            return self._derive_table(compare, grouping, *arguments, sampling_error=sampling_error)
+        strata = [strata] if isinstance(strata, str) else list(strata or ())
         return self._derive_table(
-            self._analysis.compare_groups, grouping, *arguments, sampling_error=sampling_error
+            self._outcomes.get_ratio,
+            grouping,
+            *(*groups, proportion, rate, strata),
+            standardized=standardized,
+            sampling_error=sampling_error,
+        )
+
+    def get_sums(self, **grouping: Unpack[Grouping]) -> Table:
+        """Return sums of the clamped values, from a mean or a variance."""
+        return self._derive_table(self._outcomes.get_sums, grouping)
+
+    def get_rates(
+        self,
+        axis: str,
+        cells: Selection,
+        *,
+        per: float = 1,
+        sampling_error: bool = False,
+        **grouping: Unpack[Grouping],
+    ) -> Table:
+        """Return incidence rates from a mean of the time at risk, by an `axis` for the outcome.
+
+        A rate is the rows in `cells` per `per` units of the time that all rows sum to.
+        """
+        return self._derive_table(
+            self._outcomes.get_rates, grouping, (axis, cells), per, sampling_error=sampling_error
+        )
+
+    def get_survival(
+        self,
+        axis: str,
+        event: tuple[str, Selection],
+        *,
+        max_time: float = MAX_FOLLOW_UP_DAYS,
+        sampling_error: bool = False,
+        **grouping: Unpack[Grouping],
+    ) -> Table:
+        """Return a life table. `axis` bins the time to the event or to the end of follow-up.
+
+        `event` is another axis and its cells with the event; all other rows are censored. The last
+        edge must exceed `max_time`, the longest possible time, since later rows are not counted.
+        """
+        derive = self._outcomes.get_survival
+        return self._derive_table(
+            derive, grouping, axis, event, max_time, sampling_error=sampling_error
         )
 
     def _derive_table(
@@ -256,9 +314,15 @@ class Result:
 
     @cached_property
     def _analysis(self) -> "Analysis":
-        from stickystats.client.analysis import Analysis  # It imports NumPy.
+        from stickystats.client.derived.descriptive import Analysis  # It imports NumPy.
 
         return Analysis(self._encoded, self.axis_names)
+
+    @cached_property
+    def _outcomes(self) -> "OutcomeAnalysis":
+        from stickystats.client.derived.outcomes import OutcomeAnalysis
+
+        return OutcomeAnalysis(self._encoded, self.axis_names)
 
     def __repr__(self) -> str:
         return repr(self.to_table())

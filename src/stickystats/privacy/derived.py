@@ -16,11 +16,11 @@ from stickystats.privacy.amounts import Cost
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.privacy.tails import get_sum_margin
 
-_NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)
+NORMAL_QUANTILE = NormalDist().inv_cdf(0.975)
 # Below this row count, a sample's own standard deviation is too unreliable for an interval.
 _MIN_NORMAL_ROW_COUNT = 30
 # In rows. Without it, a score interval covers less than 95% where a few rows have the outcome.
-_CONTINUITY_CORRECTION = 0.5
+CONTINUITY_CORRECTION = 0.5
 
 
 class Noise(NamedTuple):
@@ -65,9 +65,9 @@ def estimate_count_operands(counts: FloatArray, noise: Noise, sampling_error: bo
     """
     below = above = np.zeros_like(counts)
     if sampling_error:
-        observed, offset = np.maximum(counts, 0.0), _NORMAL_QUANTILE / 2
-        lowest = np.sqrt(np.maximum(observed - _CONTINUITY_CORRECTION, 0.0) + offset**2) - offset
-        highest = np.sqrt(observed + _CONTINUITY_CORRECTION + offset**2) + offset
+        observed, offset = np.maximum(counts, 0.0), NORMAL_QUANTILE / 2
+        lowest = np.sqrt(np.maximum(observed - CONTINUITY_CORRECTION, 0.0) + offset**2) - offset
+        highest = np.sqrt(observed + CONTINUITY_CORRECTION + offset**2) + offset
         below, above = observed - lowest**2, highest**2 - observed
     radius = noise.get_radius(1)
     return Estimates(counts, counts - np.hypot(radius, below), counts + np.hypot(radius, above))
@@ -101,10 +101,10 @@ def estimate_proportions(
     """
     totals = np.where(totals > 0, totals, np.nan)
     part_term, rest_term = part_radius**2, rest_radius**2
-    sampling_term = _NORMAL_QUANTILE**2 * totals * sampling_error
+    sampling_term = NORMAL_QUANTILE**2 * totals * sampling_error
     leading = totals**2 - part_term - rest_term
     leading = np.where(leading > 0, leading + sampling_term, np.nan)
-    correction = _CONTINUITY_CORRECTION * sampling_error
+    correction = CONTINUITY_CORRECTION * sampling_error
 
     def solve_bound(sign: int) -> FloatArray:
         corrected = parts + sign * correction
@@ -192,7 +192,7 @@ def estimate_moments(
         return means, deviations
     row_counts = np.maximum(convert_to_counts(sums, noise)[0], 1.0)
     # The correction makes the normal quantile Student's, with the divisor count - 1.
-    scale = _NORMAL_QUANTILE * (1 + 2 / row_counts) / np.sqrt(row_counts)
+    scale = NORMAL_QUANTILE * (1 + 2 / row_counts) / np.sqrt(row_counts)
     spread = np.where(row_counts < _MIN_NORMAL_ROW_COUNT, width / 2, deviations.high)
 
     def get_mean_margin(clamp_distance: FloatArray) -> FloatArray:

@@ -8,13 +8,22 @@ import typer
 from stickystats.cli.analyst.shared_options import Connection, Output, ReleaseArgument
 from stickystats.cli.common.signatures import expand_option_groups
 from stickystats.client.axes import Grouping
-from stickystats.client.result import QUARTILES, Result
+from stickystats.client.result import MAX_FOLLOW_UP_DAYS, QUARTILES, Result
 
 app = typer.Typer(no_args_is_help=True, help="Derive tables from a saved release, at no cost.")
 
 AxisArgument = Annotated[str, typer.Argument(help="An axis: its column's name, or `case`.")]
 SamplingError = Annotated[
     bool, typer.Option("--sampling-error", help="Include sampling error in the intervals.")
+]
+FirstGroup = Annotated[list[str], typer.Option(help="A label of the first group; repeatable.")]
+SecondGroup = Annotated[list[str], typer.Option(help="A label of the reference group; repeatable.")]
+ProportionCells = Annotated[
+    list[str] | None,
+    typer.Option(metavar="AXIS=LABEL", help="Compare the share of this cell; repeatable."),
+]
+EventCells = Annotated[
+    list[str], typer.Option(metavar="AXIS=LABEL", help="A cell with the event; repeatable.")
 ]
 
 
@@ -56,6 +65,13 @@ def _parse_cells(option_name: str, texts: list[str] | None) -> dict[str, list[st
             raise typer.BadParameter(f"{option_name} must be AXIS=LABEL, got {text!r}")
         cells.setdefault(axis, []).append(label)
     return cells
+
+
+def _parse_axis_cells(option_name: str, texts: list[str]) -> tuple[str, list[str]]:
+    selection, *others = _parse_cells(option_name, texts).items()
+    if others:
+        raise typer.BadParameter(f"every {option_name} must name the same axis")
+    return selection
 
 
 @app.command("totals")
@@ -129,34 +145,117 @@ def derive_moments(
     output.write_table(derive(sampling_error=sampling_error, **source.get_grouping()))
 
 
-@app.command("ratio", help="Divide one group's count, mean or proportion by another's.")
-@app.command("difference", help="Subtract one group's count, mean or proportion from another's.")
+@app.command("sums")
 @expand_option_groups
-def derive_contrast(
-    context: typer.Context,
+def derive_sums(source: _Source, output: Output, connection: Connection) -> None:
+    """Sum the clamped values of a mean or a variance."""
+    output.write_table(source.read_result(connection).get_sums(**source.get_grouping()))
+
+
+@app.command("rates")
+@expand_option_groups
+def derive_rates(
     source: _Source,
-    axis: AxisArgument,
     *,
-    first: Annotated[list[str], typer.Option(help="A label of the first group; repeatable.")],
-    second: Annotated[list[str], typer.Option(help="A label of the reference group; repeatable.")],
-    proportion: Annotated[
-        list[str] | None,
-        typer.Option(metavar="AXIS=LABEL", help="Compare the share of this cell; repeatable."),
-    ] = None,
+    event: EventCells,
+    per: Annotated[float, typer.Option(help="Units of time; 365250 days are 1,000 years.")] = 1,
     sampling_error: SamplingError = False,
     output: Output,
     connection: Connection,
 ) -> None:
-    shares = list(_parse_cells("--proportion", proportion).items())
-    if len(shares) > 1:
-        raise typer.BadParameter("every --proportion must name the same axis")
-    result = source.read_result(connection)
-    derive = result.get_ratio if context.command.name == "ratio" else result.get_difference
-    table = derive(
+    """Estimate incidence rates from a mean of the time at risk, by outcome."""
+    table = source.read_result(connection).get_rates(
+        *_parse_axis_cells("--event", event),
+        per=per,
+        sampling_error=sampling_error,
+        **source.get_grouping(),
+    )
+    output.write_table(table)
+
+
+@app.command("survival")
+@expand_option_groups
+def derive_survival(
+    source: _Source,
+    axis: AxisArgument,
+    *,
+    event: EventCells,
+    max_time: Annotated[
+        float, typer.Option(help="The longest possible time, which the last edge must exceed.")
+    ] = MAX_FOLLOW_UP_DAYS,
+    sampling_error: SamplingError = False,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Estimate a survival curve from a histogram of the time at risk, by outcome."""
+    table = source.read_result(connection).get_survival(
+        axis,
+        _parse_axis_cells("--event", event),
+        max_time=max_time,
+        sampling_error=sampling_error,
+        **source.get_grouping(),
+    )
+    output.write_table(table)
+
+
+@app.command("difference")
+@expand_option_groups
+def derive_difference(
+    source: _Source,
+    axis: AxisArgument,
+    *,
+    first: FirstGroup,
+    second: SecondGroup,
+    proportion: ProportionCells = None,
+    sampling_error: SamplingError = False,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Subtract one group's count, mean or proportion from another's."""
+    table = source.read_result(connection).get_difference(
         axis,
         first,
         second,
-        proportion=shares[0] if shares else None,
+        proportion=_parse_axis_cells("--proportion", proportion) if proportion else None,
+        sampling_error=sampling_error,
+        **source.get_grouping(),
+    )
+    output.write_table(table)
+
+
+@app.command("ratio")
+@expand_option_groups
+def derive_ratio(
+    source: _Source,
+    axis: AxisArgument,
+    *,
+    first: FirstGroup,
+    second: SecondGroup,
+    proportion: ProportionCells = None,
+    rate: Annotated[
+        list[str] | None,
+        typer.Option(metavar="AXIS=LABEL", help="Compare the rate of this cell; repeatable."),
+    ] = None,
+    strata: Annotated[
+        list[str] | None,
+        typer.Option(metavar="AXIS", help="Adjust for an axis or `site` (Mantel-Haenszel)."),
+    ] = None,
+    standardized: Annotated[
+        bool, typer.Option("--standardized", help="Divide observed by expected events instead.")
+    ] = False,
+    sampling_error: SamplingError = False,
+    output: Output,
+    connection: Connection,
+) -> None:
+    """Divide one group's count, mean, proportion or rate by another's."""
+    table = source.read_result(connection).get_ratio(
+        axis,
+        first,
+        second,
+        proportion=_parse_axis_cells("--proportion", proportion) if proportion else None,
+        rate=_parse_axis_cells("--rate", rate) if rate else None,
+        strata=strata or None,
+        standardized=standardized,
         sampling_error=sampling_error,
         **source.get_grouping(),
     )
