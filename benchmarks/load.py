@@ -9,7 +9,8 @@ import duckdb
 
 from stickystats.demo.synthetic import SCHEMA_PATH, write_site
 from stickystats.ingest.load import load_snapshot, validate_sources
-from stickystats.query.schema.model import MAX_CATEGORY_VALUES, load_schema, parse_schema
+from stickystats.query.schema.columns import MAX_CATEGORY_VALUES
+from stickystats.query.schema.model import load_schema, parse_schema
 from stickystats.store.options import LoadOptions
 
 CATEGORY_VALUES = [f"v{index}" for index in range(MAX_CATEGORY_VALUES)]

@@ -11,6 +11,7 @@ import tomli_w
 from stickystats.atlas.cohort import import_cohort
 from stickystats.atlas.omop import build_omop_document
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.schema.model import parse_schema
 from tests.atlas.definitions import (
     SCHEMA,
     DefinitionGenerator,
@@ -21,7 +22,7 @@ from tests.atlas.definitions import (
     compile_cohort,
 )
 from tests.support.events.evaluator import evaluate_outputs
-from tests.support.events.fixtures import JSON_VALUES, VOCABULARY, list_slots, parse_event_schema
+from tests.support.events.fixtures import JSON_VALUES, VOCABULARY, list_slots
 
 DRUG = {"DrugExposure": {"CodesetId": 0}}
 CONDITION = {"ConditionOccurrence": {"CodesetId": 1}}
@@ -266,4 +267,4 @@ def test_66_costly_criteria_are_within_the_limits(level_count):
 
 
 def test_schema_document_is_valid_toml():
-    assert parse_event_schema(tomli_w.dumps(build_omop_document())) == SCHEMA
+    assert parse_schema(tomli_w.dumps(build_omop_document())) == SCHEMA

@@ -15,8 +15,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from stickystats.query.events.tables import EventSchema, build_event_schema
-from stickystats.query.schema.model import decode_schema
+from stickystats.query.schema.model import Schema, decode_schema
 
 
 class CdmTable(NamedTuple):
@@ -174,10 +173,8 @@ def build_omop_document() -> dict[str, Any]:
     }
 
 
-def build_omop_schema() -> EventSchema:
-    document = build_omop_document()
-    patients = {name: document.pop(name) for name in ("dataset", "key", "columns")}
-    return build_event_schema(decode_schema(msgspec.json.encode(patients)), document)
+def build_omop_schema() -> Schema:
+    return decode_schema(msgspec.json.encode(build_omop_document()))
 
 
 def _declare_table(table: CdmTable) -> dict[str, Any]:

@@ -8,7 +8,8 @@ from stickystats.query.canonical.code_patterns import parse_code_patterns
 from stickystats.query.canonical.comparisons import build_code_test
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema.codes import find_code_error
-from stickystats.query.schema.model import Column, matches_pattern
+from stickystats.query.schema.columns import matches_pattern
+from stickystats.query.schema.model import Column
 
 PLAIN = Column("diagnoses", "codes")
 ICD_10 = Column("diagnoses", "codes", system="icd10")

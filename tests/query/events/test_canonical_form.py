@@ -11,13 +11,13 @@ from stickystats.query.events.codec import decode_form
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.rendering import render_form
+from stickystats.query.schema.model import parse_schema
 from tests.support.events.fixtures import (
     DEFINITIONS,
     SCHEMA,
     SCHEMA_TEXT,
     VOCABULARY,
     encode_text,
-    parse_event_schema,
 )
 
 WINDOW = "exists(drugs a WHERE exists(conditions b WHERE {}))"
@@ -114,7 +114,7 @@ def test_form_survives_a_schema_extension(texts):
     text = SCHEMA_TEXT.replace("[columns]", 'max_events = 9\n[columns]\nz = { type = "boolean" }')
     text = text.replace("[events.labs]", '[events.labs]\nabnormal = { type = "boolean" }')
     text = text.replace('"female"]', '"female", "other"]').replace('"high"]', '"high", "normal"]')
-    assert encode_text(texts[0], schema=parse_event_schema(text)) == encode_text(texts[0])
+    assert encode_text(texts[0], schema=parse_schema(text)) == encode_text(texts[0])
 
 
 def test_filter_on_events_is_a_predicate_on_derived_columns():

@@ -14,7 +14,6 @@ from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.nodes import list_nodes
 from stickystats.query.events.rendering import render_form
-from stickystats.query.events.tables import EventSchema
 from stickystats.query.syntax.parser import parse_where
 from tests.support.events.fixtures import VOCABULARY, encode_text, evaluate_form
 from tests.support.events.generator import (
@@ -99,5 +98,5 @@ def test_where_without_events_keeps_its_predicate(data):
     schema = data.draw(schemas())
     text = data.draw(where_texts(schema))
     expected = PredicateBuilder(Simplifier(schema)).build_predicate(parse_where(text, schema))
-    compiler = Compiler(Graph(EventSchema(schema)), {}, {"defined": text})
+    compiler = Compiler(Graph(schema), {}, {"defined": text})
     assert compiler.compile_predicate(text) == compiler.compile_predicate("defined") == expected

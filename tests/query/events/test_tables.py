@@ -3,8 +3,8 @@ import re
 import pytest
 
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.schema.model import InvalidSchema
-from tests.support.events.fixtures import DATE, SCHEMA, SCHEMA_TEXT, encode_text, parse_event_schema
+from stickystats.query.schema.model import InvalidSchema, parse_schema
+from tests.support.events.fixtures import DATE, SCHEMA, SCHEMA_TEXT, encode_text
 
 START = f"start = {{ {DATE} }}"
 PERIODS = 'observation_periods = "periods"'
@@ -35,7 +35,7 @@ def test_tables_keep_their_declared_columns():
 )
 def test_invalid_table_is_refused(name, lines, message):
     with pytest.raises(InvalidSchema, match=re.escape(message)):
-        parse_event_schema("\n".join([SCHEMA_TEXT, f"[events.{name}]", *lines]))
+        parse_schema("\n".join([SCHEMA_TEXT, f"[events.{name}]", *lines]))
 
 
 @pytest.mark.parametrize(
@@ -48,10 +48,10 @@ def test_invalid_table_is_refused(name, lines, message):
 )
 def test_invalid_option_is_refused(line, message):
     with pytest.raises(InvalidSchema, match=re.escape(message)):
-        parse_event_schema(SCHEMA_TEXT.replace(PERIODS, line))
+        parse_schema(SCHEMA_TEXT.replace(PERIODS, line))
 
 
 def test_period_columns_need_observation_periods():
-    schema = parse_event_schema(SCHEMA_TEXT.replace(PERIODS, ""))
+    schema = parse_schema(SCHEMA_TEXT.replace(PERIODS, ""))
     with pytest.raises(InvalidRequest, match="declares no observation_periods"):
         encode_text("entry.period_start", schema=schema)

@@ -5,14 +5,13 @@ import pytest
 from hypothesis import given
 
 from stickystats.query.schema.codes import find_code_error, normalize_code
+from stickystats.query.schema.columns import matches_pattern, parse_column
 from stickystats.query.schema.model import (
     Column,
     InvalidSchema,
     check_schema_extension,
     decode_schema,
     encode_schema,
-    matches_pattern,
-    parse_column,
     parse_schema,
 )
 from tests.support import strategies

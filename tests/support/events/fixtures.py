@@ -1,14 +1,10 @@
 """A schema, a vocabulary in memory, and shortcuts for compiling expressions."""
 
-import tomllib
 from decimal import Decimal
-
-import tomli_w
 
 from stickystats.query.events.codec import decode_form, encode_form
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.tables import build_event_schema
 from stickystats.query.schema.model import parse_schema
 from tests.support.events.evaluator import evaluate_outputs
 
@@ -36,12 +32,6 @@ class MemoryVocabulary:
 
     def iterate_source_codes(self, system, codes):
         return (other for code in codes for other in self.source_codes.get(code, ()))
-
-
-def parse_event_schema(text):
-    document = tomllib.loads(text, parse_float=Decimal)
-    patients = {name: document.pop(name) for name in ("dataset", "key", "columns")}
-    return build_event_schema(parse_schema(tomli_w.dumps(patients)), document)
 
 
 DATE = 'type = "date", min = 1970-01-01, max = 2030-12-31'
@@ -79,7 +69,7 @@ flag = {{ type = "category", values = ["low", "high"], nullable = true }}
 start = {{ {DATE} }}
 end = {{ {DATE} }}
 """
-SCHEMA = parse_event_schema(SCHEMA_TEXT)
+SCHEMA = parse_schema(SCHEMA_TEXT)
 VOCABULARY = MemoryVocabulary(
     "omop",
     domains=dict.fromkeys(["10", "11", "12", "13", "20", "91", "92"], "Drug") | {"50": "Condition"},

@@ -11,7 +11,8 @@ from fractions import Fraction
 from typing import Any, NamedTuple
 
 from stickystats.query.errors import InvalidRequest
-from tests.support.events.fixtures import encode_text, parse_event_schema
+from stickystats.query.schema.model import parse_schema
+from tests.support.events.fixtures import encode_text
 
 _FIRST_DAY, _LAST_DAY = 358, 372  # Around the end of 1970.
 _CODES = ("10", "11", "12", "13", "20", "91")
@@ -59,7 +60,7 @@ def generate_schema(seed):
     lines += ["[events.points]", f"start = {{ {dates} }}", *declare_columns(code=code)]
     lines += ["[events.spans]", f"start = {{ {dates} }}", *declare_columns(code=code, end=dates)]
     lines += ["[events.periods]", f"start = {{ {dates} }}", f"end = {{ {dates} }}"]
-    return parse_event_schema("\n".join(lines))
+    return parse_schema("\n".join(lines))
 
 
 def generate_patients(schema, seed, count):
@@ -76,7 +77,7 @@ def generate_patients(schema, seed, count):
     def generate_row(columns):
         return {column.name: generate_value(column) for column in columns}
 
-    patients = [generate_row(schema.patients.columns) for _ in range(count)]
+    patients = [generate_row(schema.columns) for _ in range(count)]
     for patient in patients:
         for table in schema.tables:
             rows = [generate_row(table.columns) for _ in range(generator.randint(0, 6))]
@@ -93,7 +94,7 @@ def build_scope(schema, patient):
         (scale,) = [column.scale for column in columns if column.name == "x"]
         return row | {"x": row["x"] and Fraction(row["x"], 10**scale)}
 
-    scope = convert_row(patient, schema.patients.columns)
+    scope = convert_row(patient, schema.columns)
     for table in schema.tables[:2]:
         scope[table.name] = [convert_row(row, table.columns) for row in patient[table.name]]
     return scope

@@ -22,7 +22,7 @@ from stickystats.ingest.values import parsing as values
 from stickystats.ingest.values import spelling
 from stickystats.ingest.values.spelling import ParseError
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
-from stickystats.query.schema.model import MAX_VALUE_LENGTH
+from stickystats.query.schema.columns import MAX_VALUE_LENGTH
 from stickystats.query.schema.units import EPOCH, MAX_MAGNITUDE, MAX_WIDTH
 from stickystats.store.options import DecimalSeparator, LoadOptions
 

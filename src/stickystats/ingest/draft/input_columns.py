@@ -29,7 +29,7 @@ from stickystats.ingest.values.codes import CODE_SEPARATOR
 from stickystats.ingest.values.nulls import get_null_tokens
 from stickystats.ingest.values.summary_labels import find_summary_problems
 from stickystats.query.schema.codes import COMMON_NULL_TOKENS
-from stickystats.query.schema.model import MAX_VALUE_LENGTH
+from stickystats.query.schema.columns import MAX_VALUE_LENGTH
 from stickystats.query.schema.units import MAX_MAGNITUDE, MAX_SCALE
 from stickystats.store.options import DecimalSeparator, LoadOptions
 

@@ -11,7 +11,8 @@ from typing import Any
 import msgspec
 
 from stickystats.query.errors import quote_input, suggest_name
-from stickystats.query.schema.model import Column, Schema, parse_column
+from stickystats.query.schema.columns import parse_column
+from stickystats.query.schema.model import Column, Schema
 from stickystats.store.options import LoadError
 
 # The bounds of a timestamp that declares none. They exclude the usual markers of a missing value.

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
+from stickystats.query.schema.names import KEYWORDS
 from stickystats.query.schema.units import ColumnType, format_units
 
-KEYWORDS = frozenset({"AND", "OR", "NOT", "IN", "IS", "BETWEEN", "NULL", "TRUE", "FALSE"})
 _PLAIN_NAME = re.compile(r"[^\W\d]\w*")
 
 

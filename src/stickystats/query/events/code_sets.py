@@ -19,9 +19,9 @@ from stickystats.query.errors import (
 from stickystats.query.events import limits
 from stickystats.query.events.expansion import Expander, Expansion, SetExpression, check_set_depth
 from stickystats.query.events.operations import CodeSet
-from stickystats.query.events.tables import check_names
 from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
 from stickystats.query.schema.model import Column
+from stickystats.query.schema.names import check_names
 
 _NESTED_FIELDS = ("codes", "descendants", "mapped", "exclude")
 

@@ -25,10 +25,11 @@ from stickystats.query.events.nodes import Node
 from stickystats.query.events.parser import Syntax, locate_error, parse_expression
 from stickystats.query.events.predicates import Logical, PredicateConverter
 from stickystats.query.events.selections import SelectionBuilder
-from stickystats.query.events.tables import DATE_COLUMNS, check_names
 from stickystats.query.events.terms import Term, TermBuilder
 from stickystats.query.events.value_types import merge_types, require_type
 from stickystats.query.limits import CANONICALIZATION_STEPS_PER_BYTE, MAX_CANONICALIZATION_STEPS
+from stickystats.query.schema.event_tables import DATE_COLUMNS
+from stickystats.query.schema.names import check_names
 from stickystats.query.schema.units import parse_date
 
 _STEPS_PER_SYNTAX_NODE = 5
@@ -104,7 +105,7 @@ class Compiler:
         )
 
     def _add_definition(self, name: str, text: object) -> None:
-        if self.graph.schema.patients.has_column(name) or self.graph.schema.find_table(name):
+        if self.graph.schema.has_column(name) or self.graph.schema.find_table(name):
             raise InvalidRequest("a column or an event table has this name; choose another")
         if not isinstance(text, str):
             raise InvalidRequest(f"expected an expression as a string, got {quote_input(text)}")
@@ -285,7 +286,7 @@ class Compiler:
         return events
 
     def _resolve_name(self, name: str) -> Term:
-        patients = self.graph.schema.patients
+        patients = self.graph.schema
         if name.lower() in self._definitions:
             return self._definitions[name.lower()]
         if table := self.graph.schema.find_table(name):
@@ -307,7 +308,7 @@ class Compiler:
         names = [alias for alias, _ in self._aliases]
         names += [self._definition_names[key] for key in self._definitions]
         names += [table.name for table in self.graph.schema.tables]
-        names += [column.name for column in self.graph.schema.patients.columns]
+        names += [column.name for column in self.graph.schema.columns]
         return f"unknown name {quote_input(name)}; {suggest_name(name, names)}"
 
 

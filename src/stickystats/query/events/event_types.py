@@ -8,17 +8,18 @@ from stickystats.query.errors import InvalidRequest, check_limit, quote_input
 from stickystats.query.events import limits
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import EventsType, Node
-from stickystats.query.events.tables import DATE_COLUMNS, EventSchema
 from stickystats.query.events.value_types import (
     are_compatible,
     merge_types,
     require_calendar_date,
     require_condition,
 )
+from stickystats.query.schema.event_tables import DATE_COLUMNS
+from stickystats.query.schema.model import Schema
 
 
 def infer_events_type(
-    operation: ops.EventsOperation, operands: Sequence[Node], schema: EventSchema
+    operation: ops.EventsOperation, operands: Sequence[Node], schema: Schema
 ) -> EventsType:
     if isinstance(operation, ops.Table):
         return _infer_table(operation.name, schema)
@@ -66,7 +67,7 @@ def require_uncorrelated(events: Node) -> EventsType:
     return events_type
 
 
-def _infer_table(name: str, schema: EventSchema) -> EventsType:
+def _infer_table(name: str, schema: Schema) -> EventsType:
     table = schema.find_table(name)
     if table is None or table.name != name:
         raise InvalidRequest(f"the schema has no event table {quote_input(name)}")

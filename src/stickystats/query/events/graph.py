@@ -12,7 +12,6 @@ from stickystats.query.events import operations as ops
 from stickystats.query.events.event_types import infer_events_type
 from stickystats.query.events.expansion import Expander, Expansion
 from stickystats.query.events.nodes import EventsType, Node, NodeType
-from stickystats.query.events.tables import DATE_COLUMNS, EventSchema
 from stickystats.query.events.value_types import (
     CONDITION_TYPE,
     ORDERED_TYPES,
@@ -22,7 +21,8 @@ from stickystats.query.events.value_types import (
 )
 from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
 from stickystats.query.identity import hash_fields
-from stickystats.query.schema.model import Column
+from stickystats.query.schema.event_tables import DATE_COLUMNS
+from stickystats.query.schema.model import Column, Schema
 
 # A step visits one operand, column or category value.
 _STEPS_PER_NODE = 20
@@ -34,7 +34,7 @@ _NO_FIELDS: frozenset[Node] = frozenset()
 class Graph:
     """The nodes of one request. Equal expressions are one node, so reuse costs nothing."""
 
-    def __init__(self, schema: EventSchema, vocabulary: Vocabulary | None = None) -> None:
+    def __init__(self, schema: Schema, vocabulary: Vocabulary | None = None) -> None:
         self.schema = schema
         self.expander = Expander(vocabulary)
         self._nodes: dict[tuple[ops.Operation, tuple[Node, ...]], Node] = {}
@@ -84,7 +84,7 @@ class Graph:
 
     def _infer_type(self, operation: ops.Operation, operands: tuple[Node, ...]) -> NodeType:
         if isinstance(operation, ops.ValueOperation):
-            return infer_value_type(operation, operands, self.schema.patients)
+            return infer_value_type(operation, operands, self.schema)
         if isinstance(operation, ops.EventsOperation):
             return infer_events_type(operation, operands, self.schema)
         if isinstance(operation, ops.CodeSet):

@@ -1,11 +1,5 @@
 """Limits of the event language. No canonical form depends on one, so each can be raised."""
 
-# Per schema.
-MAX_TABLES = 64
-MAX_TABLE_COLUMNS = 64
-DEFAULT_MAX_EVENTS = 65_535
-MAX_EVENTS = 1_000_000
-
 # Per expression. These bound the recursion of the parser and of the compiler.
 MAX_PARENTHESIS_DEPTH = 48
 MAX_SYNTAX_DEPTH = 96

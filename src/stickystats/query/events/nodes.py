@@ -7,7 +7,7 @@ from typing import NamedTuple
 from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import Expansion
-from stickystats.query.events.tables import PERIOD_COLUMNS
+from stickystats.query.schema.event_tables import PERIOD_COLUMNS
 from stickystats.query.schema.model import Column
 
 

@@ -18,9 +18,9 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 from stickystats.query.canonical.comparisons import OPERATORS, Value
-from stickystats.query.canonical.predicate import KEYWORDS
 from stickystats.query.errors import InvalidRequest, TooLarge, prefix_error
 from stickystats.query.events import limits
+from stickystats.query.schema.names import KEYWORDS
 from stickystats.query.syntax.parser import SYNTAX_HINTS, TokenCursor, read_literal
 from stickystats.query.syntax.tokens import (
     END,

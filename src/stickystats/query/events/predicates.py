@@ -32,8 +32,8 @@ from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.graph import Graph, check_expanded_size
 from stickystats.query.events.nodes import Node
-from stickystats.query.events.tables import DATE_COLUMNS
 from stickystats.query.events.value_types import ORDERED_TYPES
+from stickystats.query.schema.event_tables import DATE_COLUMNS
 from stickystats.query.schema.model import Column, Schema
 
 DERIVED_PREFIX = "#"  # No declared column's name has this character.
@@ -62,7 +62,7 @@ class PredicateConverter:
     """Converts values to columns, and predicates on those columns back to nodes."""
 
     def __init__(self, graph: Graph, max_step_count: int) -> None:
-        patients = graph.schema.patients
+        patients = graph.schema
         self.graph = graph
         self.schema = DerivedSchema(patients.dataset, patients.key, patients.columns)
         self.simplifier = Simplifier(self.schema, max_step_count)

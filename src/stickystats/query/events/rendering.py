@@ -10,9 +10,10 @@ from stickystats.query.errors import check_limit
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.nodes import Node, list_nodes
-from stickystats.query.events.tables import DATE_COLUMNS, EventSchema
 from stickystats.query.events.value_types import CALENDAR_DAYS
 from stickystats.query.limits import MAX_BODY_BYTES
+from stickystats.query.schema.event_tables import DATE_COLUMNS
+from stickystats.query.schema.model import Schema
 from stickystats.query.schema.units import format_units
 
 # Precedences. An operand below the precedence that its position needs gets parentheses.
@@ -26,7 +27,7 @@ class RenderedForm(NamedTuple):
     outputs: list[str]  # The text of each output, as a value.
 
 
-def render_form(outputs: Sequence[Node], schema: EventSchema) -> RenderedForm:
+def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
     """Events and shared values become definitions, so reuse does not multiply the text."""
     nodes = list_nodes(outputs)
     use_counts = Counter([operand for node in nodes for operand in node.operands] + [*outputs])
@@ -35,7 +36,7 @@ def render_form(outputs: Sequence[Node], schema: EventSchema) -> RenderedForm:
     free_names = (
         name
         for name in map("d{}".format, count(1))
-        if not schema.patients.has_column(name) and not schema.find_table(name)
+        if not schema.has_column(name) and not schema.find_table(name)
     )
     for node in nodes:
         if isinstance(node.operation, ops.InRanges | ops.InValues):

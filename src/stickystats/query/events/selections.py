@@ -12,7 +12,7 @@ from stickystats.query.events import operations as ops
 from stickystats.query.events.arithmetic import Combination, build_combination, expand_node
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.predicates import Logical, PredicateConverter
-from stickystats.query.events.tables import DATE_COLUMNS
+from stickystats.query.schema.event_tables import DATE_COLUMNS
 
 _UNSUPPORTED_CORRELATION = (
     "this WHERE uses an outer alias in an unsupported way; join such terms by AND, and let each "

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from stickystats.query.errors import InvalidRequest, quote_input
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node
-from stickystats.query.schema.model import MAX_VALUE_LENGTH, Column, Schema
+from stickystats.query.schema.columns import MAX_VALUE_LENGTH
+from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import EPOCH, MAX_SCALE, format_units, parse_date
 
 NUMBER_TYPES = ("integer", "decimal")

@@ -11,13 +11,13 @@ from stickystats.query.errors import TooLarge
 from stickystats.query.events import operations as ops
 from stickystats.query.events.limits import MAX_EVENT_WORK
 from stickystats.query.events.nodes import Node, list_nodes
-from stickystats.query.events.tables import EventSchema
+from stickystats.query.schema.model import Schema
 
 # Per event: a sort, a binary search or an update of a tree.
 _SORT_WORK = 16
 
 
-def get_patient_work(outputs: Iterable[Node], schema: EventSchema) -> int:
+def get_patient_work(outputs: Iterable[Node], schema: Schema) -> int:
     total_work = 0
     # For each node with fields: its work per current event, and its work on its windows' events.
     works: dict[Node, tuple[int, int]] = {}
@@ -33,7 +33,7 @@ def get_patient_work(outputs: Iterable[Node], schema: EventSchema) -> int:
     return total_work
 
 
-def check_event_work(outputs: Iterable[Node], schema: EventSchema) -> int:
+def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
     """Return the work per event of a patient at `max_events`, or raise TooLarge."""
     work = -(-get_patient_work(outputs, schema) // schema.max_events)
     if work > MAX_EVENT_WORK:
@@ -54,7 +54,7 @@ def _get_event_work(node: Node) -> int:
     return max(len(node.operands), 1)
 
 
-def _get_input_work(node: Node, schema: EventSchema) -> int:
+def _get_input_work(node: Node, schema: Schema) -> int:
     """Return the work of reading, sorting and indexing the events or codes that `node` takes."""
     match node.operation:
         case ops.Table() | ops.Union() | ops.SetDates():
@@ -66,5 +66,5 @@ def _get_input_work(node: Node, schema: EventSchema) -> int:
         case ops.Filter() | ops.First() | ops.Last() | ops.Eras() | ops.Count() | ops.Aggregate():
             return node.operands[0].events_type.max_count
         case ops.HasCode() if node.operands[0].value_type.type == "codes":
-            return schema.patients.max_row_codes
+            return schema.max_row_codes
     return 0

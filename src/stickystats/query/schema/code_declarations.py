@@ -6,10 +6,14 @@ snapshot.
 
 from collections.abc import Callable, Sequence
 from functools import lru_cache
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from stickystats.query.schema.model import Column, decode_cached_schema, encode_schema
+from stickystats.query.schema.event_tables import EventTable
+from stickystats.query.schema.model import Column, Schema, decode_cached_schema, encode_schema
+
+_Table = TypeVar("_Table", Schema, EventTable)
 
 
 def keep_code_spellings(previous: bytes, extension: bytes) -> bytes:
@@ -41,12 +45,19 @@ def _merge_code_columns(
     encoded: bytes, other_encoded: bytes, merge_column: Callable[[Column, Column], Column]
 ) -> bytes:
     """Return `encoded` itself if no column changes, so that it keeps its digest."""
-    schema = decode_cached_schema(encoded)
-    others = {column.name: column for column in decode_cached_schema(other_encoded).columns}
-    columns = tuple(
-        merge_column(column, others[column.name])
-        if column.name in others and column.type == others[column.name].type == "codes"
-        else column
-        for column in schema.columns
-    )
-    return encoded if columns == schema.columns else encode_schema(replace(schema, columns=columns))
+    schema, other_schema = decode_cached_schema(encoded), decode_cached_schema(other_encoded)
+
+    def merge_table(table: _Table, other: _Table | None) -> _Table:
+        others = {column.name: column for column in other.columns} if other else {}
+        columns = tuple(
+            merge_column(column, others[column.name])
+            if column.name in others
+            and column.type == others[column.name].type in ("codes", "code")
+            else column
+            for column in table.columns
+        )
+        return replace(table, columns=columns)
+
+    tables = tuple(merge_table(item, other_schema.find_table(item.name)) for item in schema.tables)
+    merged = replace(merge_table(schema, other_schema), tables=tables)
+    return encoded if merged == schema else encode_schema(merged)

@@ -8,7 +8,8 @@ from typing import NamedTuple
 import msgspec
 
 from stickystats.query.schema.code_systems import CODE_SYSTEMS, CodeSystem, split_label
-from stickystats.query.schema.model import Column, matches_pattern
+from stickystats.query.schema.columns import matches_pattern
+from stickystats.query.schema.model import Column
 
 COMMON_NULL_TOKENS = frozenset().union(
     ["na", "n/a", "#n/a", "<na>", "nan", "nat", "null", "(null)", "none", "\\n"],

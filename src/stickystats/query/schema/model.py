@@ -1,26 +1,41 @@
-"""A dataset's schema: its columns and their declared domains, in TOML and JSON."""
+"""A dataset's schema: its columns and event tables, in TOML and JSON."""
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from decimal import Decimal
 from functools import cached_property, lru_cache
+from itertools import chain
 from pathlib import Path
 from typing import Any, Literal
 from unicodedata import ucd_3_2_0
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.query.errors import InvalidRequest, quote_input, suggest_name
-from stickystats.query.schema.code_systems import CODE_SYSTEMS
-from stickystats.query.schema.units import MAX_SCALE, ColumnType, convert_to_units, format_units
+from stickystats.query.schema.columns import Column as Column
+from stickystats.query.schema.columns import InvalidSchema as InvalidSchema
+from stickystats.query.schema.columns import (
+    build_column,
+    check_column_extension,
+    encode_columns,
+    matches_pattern,
+)
+from stickystats.query.schema.event_tables import (
+    DATE_COLUMNS,
+    EventTable,
+    build_event_tables,
+    check_period_table,
+    check_table_extension,
+)
 
 SCHEMA_FORMAT = 1
 MAX_COLUMNS = 2000
-MAX_CATEGORY_VALUES = 20_000
-MAX_VALUE_LENGTH = 256
 # Each of a row's codes adds to a scan's duration. Far above the default, an analyst can measure it.
 DEFAULT_MAX_ROW_CODES = 2000
 MAX_ROW_CODES = 100_000
+DEFAULT_MAX_EVENTS = 65_535
+MAX_EVENTS = 1_000_000
 
 _DATASET_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 _COLUMN_NAME = re.compile(r"\w(?:[\w .-]{0,126}\w)?")
@@ -33,72 +48,7 @@ _NAME_CHARACTER = (
 _ENCODED_COLUMN_NAME = re.compile(
     f"{_NAME_CHARACTER}(?:(?:{_NAME_CHARACTER}|[ .-]){{0,126}}{_NAME_CHARACTER})?"
 )
-_REQUIRED_FIELDS: dict[str, tuple[str, ...]] = {
-    "integer": ("min", "max"),
-    "decimal": ("scale", "min", "max"),
-    "date": ("min", "max"),
-    "boolean": (),
-    "category": ("values",),
-    "codes": (),
-    "code": (),
-}
-_CODE_FIELDS = ("ignore_characters", "ignore_case", "pattern", "system", "normalize")
-_OPTIONAL_FIELDS = {
-    "integer": ("rare_outliers",),
-    "decimal": ("rare_outliers",),
-    "date": ("rare_outliers",),
-    "category": ("rare_value",),
-    "codes": _CODE_FIELDS,
-    "code": (*_CODE_FIELDS, "domain"),
-}
-
-
-class InvalidSchema(ValueError):
-    """A schema is malformed, or is not an extension of its predecessor."""
-
-
-class Column(msgspec.Struct, frozen=True, dict=True):
-    """`minimum` and `maximum` are inclusive and in units, for every type but codes."""
-
-    name: str
-    type: ColumnType
-    nullable: bool = False
-    minimum: int = 0
-    maximum: int = 0
-    scale: int = 0
-    values: tuple[str, ...] = ()
-    ignore_characters: str = ""
-    ignore_case: bool = False
-    pattern: str | None = None
-    rare_value: str | None = None  # The one of `values` that rare undeclared values load as.
-    rare_outliers: Literal["null"] | None = None  # What a few values outside the bounds load as.
-    system: str | None = None  # A key of CODE_SYSTEMS.
-    # If false, `system` only validates. Stored codes and draw identities then keep their spelling.
-    normalize: bool = True
-    domain: str | None = None  # Of a `code` column: its domain in the vocabulary, such as Drug.
-
-    @property
-    def is_normalized_by_system(self) -> bool:
-        return self.system is not None and self.normalize
-
-    @cached_property
-    def value_indexes(self) -> dict[str, int]:
-        return {value: index for index, value in enumerate(self.values)}
-
-    @cached_property
-    def _match_pattern(self) -> Callable[[bytes], object]:
-        # RE2 runs in linear time: with backtracking, one code in a request could block a replica.
-        import re2  # type: ignore[import-untyped]
-
-        options = re2.Options()
-        options.case_sensitive = not self.ignore_case
-        options.never_capture = True
-        options.log_errors = False
-        try:
-            match: Callable[[bytes], object] = re2.compile(self.pattern, options).fullmatch
-        except re2.error as error:
-            raise InvalidSchema(f"pattern is not a valid RE2 expression: {error}") from None
-        return match
+_DIGEST = re.compile(r"[0-9a-f]{64}")
 
 
 class Schema(msgspec.Struct, frozen=True, dict=True):
@@ -106,6 +56,11 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
     key: str
     columns: tuple[Column, ...]
     max_row_codes: int = DEFAULT_MAX_ROW_CODES  # In all columns together.
+    tables: tuple[EventTable, ...] = ()
+    observation_periods: str | None = None  # The name of one of `tables`.
+    max_events: int = DEFAULT_MAX_EVENTS  # Per patient, in all tables together.
+    excess_events: Literal["refuse", "thin"] = "refuse"
+    vocabulary: str | None = None  # The pinned file's digest, in lower-case hex.
 
     @cached_property
     def _columns_by_name(self) -> dict[str, Column]:
@@ -124,27 +79,18 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         suggestion = suggest_name(name, (column.name for column in self.columns))
         raise InvalidRequest(f"unknown column {quote_input(name)}; {suggestion}")
 
+    def find_table(self, name: str) -> EventTable | None:
+        """Look up an event table, ignoring case."""
+        return next((table for table in self.tables if table.name.lower() == name.lower()), None)
 
-def matches_pattern(column: Column, code: str) -> bool:
-    """Return whether the whole of a normalized code matches the column's pattern, if it has one."""
-    return column.pattern is None or column._match_pattern(code.encode()) is not None
-
-
-class _ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
-    type: str
-    scale: int | None = None
-    min: Any = None
-    max: Any = None
-    values: list[str] | None = None
-    nullable: bool | None = None
-    ignore_characters: str | None = None
-    ignore_case: bool | None = None
-    pattern: str | None = None
-    rare_value: str | None = None
-    rare_outliers: Literal["null"] | None = None
-    system: str | None = None
-    normalize: bool | None = None
-    domain: str | None = None
+    def get_period_columns(self) -> dict[str, Column]:
+        """Return the columns that `observation_periods` adds to every event."""
+        table = self.find_table(self.observation_periods or "")
+        return {
+            f"period_{column.name}": replace(column, name=f"period_{column.name}", nullable=True)
+            for column in (table.columns if table else ())
+            if column.name in DATE_COLUMNS
+        }
 
 
 class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -153,6 +99,19 @@ class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
     columns: dict[str, Any]
     format: int = SCHEMA_FORMAT
     max_row_codes: int = DEFAULT_MAX_ROW_CODES
+    events: dict[str, dict[str, Any]] = {}
+    observation_periods: str | None = None
+    max_events: int = DEFAULT_MAX_EVENTS
+    excess_events: Literal["refuse", "thin"] = "refuse"
+    vocabulary: str | None = None
+
+
+# The encoding omits a setting that has its default, so that older schemas keep their digests.
+_SETTING_DEFAULTS = {
+    field.name: field.default
+    for field in msgspec.structs.fields(Schema)
+    if not field.required and field.name != "tables"
+}
 
 
 def parse_schema(toml_text: str) -> Schema:
@@ -160,19 +119,12 @@ def parse_schema(toml_text: str) -> Schema:
     import tomllib
 
     schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal), is_encoded=False)
-    for column in schema.columns:
+    for column in chain(schema.columns, *(table.columns for table in schema.tables)):
         try:
             matches_pattern(column, "")  # Compiles the pattern.
         except InvalidSchema as error:
             raise InvalidSchema(f"invalid schema: column {column.name!r}: {error}") from None
     return schema
-
-
-def parse_column(name: str, fields: Mapping[str, Any]) -> Column:
-    """Parse one declaration of any type, as TOML decodes it. Raises ValueError."""
-    column = _build_column(name, msgspec.convert(fields, _ColumnFields))
-    matches_pattern(column, "")  # Compiles the pattern.
-    return column
 
 
 def load_schema(path: Path | str) -> Schema:
@@ -181,11 +133,14 @@ def load_schema(path: Path | str) -> Schema:
 
 def encode_schema(schema: Schema) -> bytes:
     """Return the schema as JSON with the structure of its TOML file."""
-    columns = {column.name: _get_column_fields(column) for column in schema.columns}
     fields = {"format": SCHEMA_FORMAT, "dataset": schema.dataset, "key": schema.key}
-    if schema.max_row_codes != DEFAULT_MAX_ROW_CODES:
-        fields["max_row_codes"] = schema.max_row_codes
-    return msgspec.json.encode(fields | {"columns": columns})
+    for name, default in _SETTING_DEFAULTS.items():
+        if getattr(schema, name) != default:
+            fields[name] = getattr(schema, name)
+    fields["columns"] = encode_columns(schema.columns)
+    if schema.tables:
+        fields["events"] = {table.name: encode_columns(table.columns) for table in schema.tables}
+    return msgspec.json.encode(fields)
 
 
 def decode_schema(encoded: bytes) -> Schema:
@@ -199,8 +154,9 @@ decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 
 
 def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:
-    """Raise InvalidSchema unless `new` only adds columns, category values and code validation.
+    """Raise InvalidSchema unless `new` only adds tables, columns, values and code validation.
 
+    Limits and the vocabulary may change, since no canonical form depends on them.
     With `allows_reordering`, new values and alternatives need not follow the old ones.
     """
     for field in ("dataset", "key"):
@@ -208,29 +164,12 @@ def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = F
             raise InvalidSchema(
                 f"{field} cannot change from {getattr(old, field)!r} to {getattr(new, field)!r}"
             )
-    new_columns = {column.name: column for column in new.columns}
-    for column in old.columns:
-        if column.name not in new_columns:
-            raise InvalidSchema(f"column {column.name!r} cannot be removed or renamed")
-        old_fields = _get_column_fields(column)
-        new_fields = _get_column_fields(new_columns[column.name])
-        if allows_reordering and new_fields.values and {*column.values} <= {*new_fields.values}:
-            new_fields.values = list(column.values)
-        if allows_reordering and f"|{column.pattern}|" in f"|{new_fields.pattern or ''}|":
-            new_fields.pattern = column.pattern
-        if new_fields.values:
-            del new_fields.values[len(column.values) :]
-        if column.pattern is None or (new_fields.pattern or "").startswith(column.pattern + "|"):
-            new_fields.pattern = column.pattern  # No canonical form depends on the pattern.
-        if not (column.is_normalized_by_system or new_columns[column.name].is_normalized_by_system):
-            new_fields.system, new_fields.normalize = old_fields.system, old_fields.normalize
-        for field in _ColumnFields.__struct_fields__:
-            if getattr(old_fields, field) != getattr(new_fields, field):
-                raise InvalidSchema(
-                    f"column {column.name!r}: {field} cannot change; a new schema version may "
-                    "only add columns and append category values, a code system, a first "
-                    "pattern, or alternatives to a pattern"
-                )
+    check_column_extension(old.columns, new.columns, allows_reordering)
+    check_table_extension(old.tables, new.tables, allows_reordering)
+    if old.observation_periods not in (None, new.observation_periods):
+        raise InvalidSchema(f"observation_periods cannot change from {old.observation_periods!r}")
+    if old.vocabulary and not new.vocabulary:
+        raise InvalidSchema("vocabulary can be replaced, but not removed")
 
 
 def _read_schema(decode: Callable[[], Any], *, is_encoded: bool) -> Schema:
@@ -274,131 +213,25 @@ def _build_schema(fields: _SchemaFields, is_encoded: bool) -> Schema:
                 f"columns {columns[folded_name].name!r} and {name!r} differ only in case"
             )
         try:
-            columns[folded_name] = _build_column(
-                name, msgspec.convert(column_fields, _ColumnFields)
-            )
+            columns[folded_name] = build_column(name, column_fields)
             if columns[folded_name].type == "code":
                 raise ValueError('under [columns], use type "codes", also for one code per row')
         except (ValueError, msgspec.MsgspecError) as error:
             raise ValueError(f"column {name!r}: {error}") from None
     if not 1 <= fields.max_row_codes <= MAX_ROW_CODES:
         raise ValueError(f"max_row_codes must be 1 to {MAX_ROW_CODES}, got {fields.max_row_codes}")
-    return Schema(fields.dataset, fields.key, tuple(columns.values()), fields.max_row_codes)
-
-
-def _build_column(name: str, fields: _ColumnFields) -> Column:
-    _check_field_presence(fields)
-    column_type: Any = fields.type
-    nullable = bool(fields.nullable)
-    if column_type == "boolean":
-        return Column(name, "boolean", nullable, 0, 1)
-    if column_type == "category":
-        values = _read_category_values(fields.values or [])
-        if fields.rare_value not in (None, *values):
-            raise ValueError(f"rare_value {quote_input(fields.rare_value)} must be one of values")
-        return Column(
-            name,
-            "category",
-            nullable,
-            0,
-            len(values) - 1,
-            values=values,
-            rare_value=fields.rare_value,
-        )
-    if column_type in ("codes", "code"):
-        return _build_code_column(name, column_type, fields)
-    scale = fields.scale or 0
-    if not 0 <= scale <= MAX_SCALE:
-        raise ValueError(f"scale must be 0 to {MAX_SCALE}, got {scale}")
-    minimum = convert_to_units(fields.min, column_type, scale)
-    maximum = convert_to_units(fields.max, column_type, scale)
-    if minimum > maximum:
-        raise ValueError(f"min {fields.min} exceeds max {fields.max}")
-    if fields.rare_outliers and not nullable:
-        raise ValueError('rare_outliers = "null" requires nullable = true')
-    return Column(
-        name, column_type, nullable, minimum, maximum, scale, rare_outliers=fields.rare_outliers
-    )
-
-
-def _build_code_column(name: str, column_type: ColumnType, fields: _ColumnFields) -> Column:
-    ignored = fields.ignore_characters or ""
-    if "*" in ignored or "|" in ignored or len(ignored) > 32:
-        raise ValueError("ignore_characters must be at most 32 characters, without * and |")
-    if fields.system is not None and fields.system not in CODE_SYSTEMS:
+    if not 1 <= fields.max_events <= MAX_EVENTS:
+        raise ValueError(f"max_events must be 1 to {MAX_EVENTS}, got {fields.max_events}")
+    if fields.vocabulary is not None and not _DIGEST.fullmatch(fields.vocabulary):
         raise ValueError(
-            f"unknown system {quote_input(fields.system)}; expected one of "
-            f"{', '.join(CODE_SYSTEMS)}, or for other codes a pattern"
+            f"vocabulary must be a digest of 64 lower-case hexadecimal digits, got "
+            f"{quote_input(fields.vocabulary)}"
         )
-    if fields.system is None and fields.normalize is not None:
-        raise ValueError("the field 'normalize' requires the field 'system'")
-    return Column(
-        name,
-        column_type,
-        nullable=column_type == "code" and bool(fields.nullable),  # In `codes`, null means none.
-        ignore_characters=ignored,
-        ignore_case=bool(fields.ignore_case),
-        pattern=fields.pattern,
-        system=fields.system,
-        normalize=fields.normalize is not False,
-        domain=fields.domain,
-    )
-
-
-def _check_field_presence(fields: _ColumnFields) -> None:
-    required = _REQUIRED_FIELDS.get(fields.type)
-    if required is None:
-        suggestion = suggest_name(fields.type, _REQUIRED_FIELDS)
-        raise ValueError(f"unknown type {quote_input(fields.type)}; {suggestion}")
-    allowed = ("type", "nullable", *required, *_OPTIONAL_FIELDS.get(fields.type, ()))
-    for field in fields.__struct_fields__:
-        is_present = getattr(fields, field) is not None
-        if field in required and not is_present:
-            raise ValueError(f"type {fields.type} requires the field {field!r}")
-        if is_present and field not in allowed:
-            raise ValueError(f"type {fields.type} does not take the field {field!r}")
-
-
-def _read_category_values(declared_values: list[str]) -> tuple[str, ...]:
-    if not 1 <= len(declared_values) <= MAX_CATEGORY_VALUES:
-        raise ValueError(f"expected 1 to {MAX_CATEGORY_VALUES} values, got {len(declared_values)}")
-    values: dict[str, None] = {}
-    # Loading strips every field, so a value with outer whitespace could never match.
-    for value in map(str.strip, declared_values):
-        if not 1 <= len(value) <= MAX_VALUE_LENGTH or "\0" in value:
-            raise ValueError(
-                f"value {quote_input(value)} must be 1 to {MAX_VALUE_LENGTH} characters, "
-                "without NUL"
-            )
-        if value in values:
-            raise ValueError(f"duplicate value {quote_input(value)}")
-        values[value] = None
-    return tuple(values)
-
-
-def _get_column_fields(column: Column) -> _ColumnFields:
-    fields = _ColumnFields(
-        column.type,
-        scale=column.scale if column.type == "decimal" else None,
-        values=list(column.values) or None,
-        nullable=column.nullable or None,
-        ignore_characters=column.ignore_characters or None,
-        ignore_case=column.ignore_case or None,
-        pattern=column.pattern,
-        rare_value=column.rare_value,
-        rare_outliers=column.rare_outliers,
-        system=column.system,
-        domain=column.domain,
-        normalize=None if column.normalize else False,
-    )
-    if "min" in _REQUIRED_FIELDS[column.type]:
-        texts = [
-            format_units(x, column.type, column.scale) for x in (column.minimum, column.maximum)
-        ]
-        fields.min, fields.max = (
-            texts if column.type == "date" else [msgspec.Raw(text.encode()) for text in texts]
-        )
-    return fields
+    tables = build_event_tables(fields.events, fields.key, columns)
+    if fields.observation_periods is not None:
+        check_period_table(fields.observation_periods, tables)
+    settings = {name: getattr(fields, name) for name in _SETTING_DEFAULTS}
+    return Schema(fields.dataset, fields.key, tuple(columns.values()), tables=tables, **settings)
 
 
 def is_schema_subset(inner: Schema, outer: Schema) -> bool:

@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 
 from stickystats.query import limits
 from stickystats.query.canonical.comparisons import OPERATORS, Operand, Value
-from stickystats.query.canonical.predicate import KEYWORDS
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input
 from stickystats.query.schema.model import Column, Schema
+from stickystats.query.schema.names import KEYWORDS
 from stickystats.query.schema.units import parse_date, parse_number
 from stickystats.query.syntax.tokens import (
     END,
