@@ -4,6 +4,7 @@ import mmap
 from pathlib import Path
 
 from stickystats.store.build.comparison import check_equal_rows
+from stickystats.store.build.event_input import EventLoader
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import StoreOutput
 from stickystats.store.build.writer import Table, count_rows, write_rows
@@ -19,12 +20,16 @@ def create_store(
     work_directory: Path,
     options: LoadOptions,
     on_progress: ProgressCallback,
+    load_events: EventLoader | None = None,
 ) -> Manifest:
     """Raises OSError, also if the device changed the file before it was hashed."""
     path = store_directory / ROWS_NAME
     with path.open("wb") as file:
         output = StoreOutput(file, work_directory, options)
-        write_rows(table, output, on_progress)
+        _, positions = write_rows(table, output, on_progress)
+    if load_events is not None:
+        events = load_events(positions)
+        fingerprint = events.fingerprint
     row_count = sum(count_rows(run, table.schema) for run in table.runs)
     manifest = write_manifest(
         store_directory, table.schema, row_count, fingerprint, options.limits_row_codes

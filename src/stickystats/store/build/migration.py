@@ -125,7 +125,8 @@ class _Migration:
             table = self._read_old_table()
             while True:
                 output = _AllocatedOutput(file, work_directory, self.size_bytes)
-                if (size_bytes := write_rows(table, output, ignore_progress)) <= self.size_bytes:
+                size_bytes, _ = write_rows(table, output, ignore_progress)
+                if size_bytes <= self.size_bytes:
                     break
                 self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes)
                 extend_file(file.fileno(), work_directory, self.size_bytes)

@@ -39,8 +39,10 @@ class Table(Protocol):
     def vocabularies(self) -> Mapping[str, list[str]]: ...
 
 
-def write_rows(table: Table, output: StoreOutput, on_progress: ProgressCallback) -> int:
-    """Return the size of the data file in bytes."""
+def write_rows(
+    table: Table, output: StoreOutput, on_progress: ProgressCallback
+) -> tuple[int, Array]:
+    """Return the size of the data file in bytes, and the position of each row of the runs."""
     columns = table.schema.columns
     on_progress(Progress("write", 0, len(columns)))
     writer = _Writer(table, output)
@@ -52,7 +54,7 @@ def write_rows(table: Table, output: StoreOutput, on_progress: ProgressCallback)
             layout.planes_offsets[column.name] = writer.write_planes(column)
         on_progress(Progress("write", step, len(columns)))
     encoded_layout = np.frombuffer(encode_layout(layout), np.uint8)
-    return output.append_array(encoded_layout) + len(encoded_layout)
+    return output.append_array(encoded_layout) + len(encoded_layout), writer.positions
 
 
 def count_rows(run: Run, schema: Schema) -> int:
@@ -71,8 +73,8 @@ class _Writer:
         run_lengths = [count_rows(run, table.schema) for run in table.runs]
         self._row_count = sum(run_lengths)
         # Per run, where each of its rows is stored.
-        positions = output.create_temporary_array(self._row_count, np.uint32)
-        self._run_positions = _split_array(positions, run_lengths)
+        self.positions = output.create_temporary_array(self._row_count, np.uint32)
+        self._run_positions = _split_array(self.positions, run_lengths)
 
     def arrange_rows(self) -> Layout:
         """Choose each row's position, and return a layout without columns."""
