@@ -35,6 +35,7 @@ from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
+from stickystats.runtime.net.restore_guard import OriginalStillRunning
 from stickystats.runtime.net.revocations import LIST_SUFFIX, check_file_content
 from stickystats.runtime.scheduling import disable_wakeup_preemption
 from stickystats.runtime.tasks import set_callback_error_handler
@@ -48,6 +49,8 @@ MAX_OPEN_FILES = 65536
 RESTART_DELAY_S = 0.5
 RESPONSE_DELAY_S = 0.01  # Lets the response to a restart call leave first.
 OVERRIDE_ARGUMENT = "--override-quorum"
+# The systemd unit does not restart after it: a retry could displace an original that restarts.
+NO_RESTART_STATUS = os.EX_CONFIG
 
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
@@ -108,7 +111,7 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     except Exception as error:
         is_expected = isinstance(error, ConfigError | UnsupportedFormat)
         logger.critical("replica failed: %s", error, exc_info=not is_expected)
-        return 1
+        return NO_RESTART_STATUS if isinstance(error, OriginalStillRunning) else 1
     if restart is not None:
         logger.info("restarting", extra={"overrides_quorum": restart.overrides_quorum})
         os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.

@@ -3,12 +3,13 @@
 Relative paths are resolved against the file's directory, so a group's directory can be moved.
 """
 
+import base64
 import ipaddress
 import os
 import tomllib
 from pathlib import Path
 from typing import Literal, TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 import msgspec
 
@@ -129,6 +130,14 @@ def check_proxy(proxy: str | None) -> None:
         raise ValueError(
             "proxy must be http://[USER:PASSWORD@]HOST[:PORT], with PASSWORD percent-encoded"
         )
+
+
+def get_proxy_headers(proxy: str) -> dict[str, str]:
+    """Return the headers that log in to `proxy`, a URL that has passed `check_proxy`."""
+    if not (url := urlsplit(proxy)).username:
+        return {}
+    credentials = f"{unquote(url.username)}:{unquote(url.password or '')}".encode()
+    return {"Proxy-Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
 
 
 def is_loopback(host: str) -> bool:

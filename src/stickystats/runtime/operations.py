@@ -130,6 +130,8 @@ class OperationsServer:
             except ValueError as error:
                 self._file_problems = [str(error)]
         problems += [*self._file_problems, *self._transport.trust.revocations.problems.values()]
+        if (proxy := self._transport.proxy) and proxy.login_problem:
+            problems.append(f"{proxy.login_problem}; correct `proxy` in node.toml, and restart")
         for name, expiry_s in self._expiry_times_s.items():
             if expiry_s - time.time() < EXPIRY_WARNING_DAYS * SECONDS_PER_DAY:
                 problems.append(

@@ -6,10 +6,13 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.common.confirmation import YesOption, confirm_action
+from stickystats.cli.common.messages import escape_controls
 from stickystats.cli.common.options import GroupDirectory, RemovedSitesOption
 from stickystats.cli.operator.maintenance import OperatorConfigOption
 from stickystats.cluster.backup import archives as backup
+from stickystats.cluster.backup.takeover import allow_takeover
 from stickystats.cluster.override import find_client_config
+from stickystats.runtime.config import load_group_config
 
 app = typer.Typer(help="Back up and restore a site or the coordinator.", no_args_is_help=True)
 
@@ -50,6 +53,18 @@ def create_backup(
     passphrase = _read_passphrase(passphrase_file, is_new=True)
     description = backup.create_backup(directory, file, passphrase)
     print(f"Saved {description.group} as of {description.time} in {file}.")
+
+
+@app.command("verify")
+def verify_backup(
+    file: Annotated[Path, typer.Argument(help="The backup to read.")],
+    passphrase_file: PassphraseFileOption = None,
+) -> None:
+    """Rehearse a restore offline, in temporary directories. The running group is not affected."""
+    description, summary = backup.verify_backup(file, _read_passphrase(passphrase_file, False))
+    print(f"{file} restores {description.group} as of {description.time}.")
+    for line in summary:
+        print(escape_controls(line))
 
 
 @app.command("restore")
@@ -96,6 +111,17 @@ def restore_backup(
     if replaces_authority:
         print('The group has a new authority: see "Announce an authority" in the runbook.')
     print(f"Restored. Next: stickystats cluster up {directory}")
+
+
+@app.command("take-over")
+def take_over_group(directory: GroupDirectory, is_confirmed: YesOption = False) -> None:
+    """Let a restored directory replace an original that is still connected."""
+    group = load_group_config(directory).group
+    print(f"Once {directory} starts, the original of {group} is revoked and disconnected.")
+    print("The restored ledger lacks everything since the backup.")
+    confirm_action("Replace the original?", is_confirmed)
+    allow_takeover(directory)
+    print(f"Next: stickystats cluster up {directory}")
 
 
 def _read_passphrase(path: Path | None, is_new: bool) -> str:

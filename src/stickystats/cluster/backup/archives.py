@@ -13,6 +13,7 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import IO, Any
 
 import msgspec
@@ -43,6 +44,7 @@ from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.provisioning.groups import (
     AUTHORITY_KEY_NAME,
+    MEMORY_DIRECTORY,
     create_missing_replica,
     create_witness_path,
     read_authority,
@@ -56,6 +58,7 @@ from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.filesystem.presence import is_present
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.backup_directory import lock_backup_directory
@@ -72,7 +75,8 @@ from stickystats.runtime.files import (
     write_private_file,
 )
 from stickystats.runtime.net.addresses import get_learned_path, read_learned_addresses
-from stickystats.runtime.net.certificates import get_fingerprint
+from stickystats.runtime.net.certificates import CLOCK_SKEW, get_fingerprint
+from stickystats.runtime.net.restore_guard import write_restore_marker
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
@@ -82,6 +86,7 @@ from stickystats.site.server.keys_file import load_keys
 from stickystats.site.server.methods import RecordBuild
 from stickystats.site.state.administration import OutdatedKeys
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
+from stickystats.site.state.model import SiteState
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -170,6 +175,7 @@ def restore_backup(
             check_removed_sites(removed_sites, sites)
             description = msgspec.structs.replace(description, sites=sites)
         confirm(msgspec.structs.replace(description, authorities=_read_authorities(work_directory)))
+        not_before_s = int((datetime.now(UTC) - CLOCK_SKEW).timestamp())
         _renew_replicas(work_directory, description, replaces_authority)
         for config_path, config in list_nodes(work_directory):
             # With no witness, each replica is recovering, so the group waits for all of them.
@@ -179,6 +185,7 @@ def restore_backup(
                 witness_path=create_witness_path(config.name, config.witness_path.parent),
             )
             write_config(config_path, restored)
+            write_restore_marker(restored, not_before_s)
             restored.data_directory.mkdir(mode=0o700, exist_ok=True)
             copy_private_file(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
@@ -196,6 +203,50 @@ def restore_backup(
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description
+
+
+def verify_backup(path: Path, passphrase: str) -> tuple[Description, list[str]]:
+    """Restore `path` into temporary directories, and load the result as its replicas would.
+
+    Return also a summary of the ledger. No socket is opened, and no key is written to a disk.
+    """
+    with (
+        TemporaryDirectory(prefix="stickystats-verify-") as ledger_name,
+        TemporaryDirectory(prefix="stickystats-verify-", dir=MEMORY_DIRECTORY) as group_name,
+    ):
+        ledger_directory, group_directory = Path(ledger_name).resolve(), Path(group_name).resolve()
+        _check_free_space(ledger_directory, path.stat().st_size)
+        contents = _extract_database(path, passphrase, ledger_directory)
+        description = msgspec.json.decode(contents.pop(DESCRIPTION_NAME), type=Description)
+        for name, content in contents.items():
+            _write_member(group_directory, name, io.BytesIO(content))
+        try:
+            _renew_replicas(group_directory, description, replaces_authority=False)
+            site_keys = _check_group_files(group_directory, [], {})
+            _verify_ledger(ledger_directory, 0, description.group, site_keys, False)
+            if description.role == "site":
+                return description, _summarize_site(ledger_directory)
+            return description, _summarize_coordinator(suspend_restored_tokens(ledger_directory))
+        except (sqlite3.Error, ValueError, DamagedState, NoiseKeyMismatch, OutdatedKeys) as error:
+            raise ClusterError(f"{path} cannot be restored: {error}") from error
+
+
+def _summarize_site(directory: Path) -> list[str]:
+    with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
+        checkpoint = database.open()
+    assert checkpoint is not None
+    return [
+        f"{name}: {dataset.unit} {format_amount(dataset.charged)} charged of "
+        f"{format_amount(dataset.total)}; current snapshot: {dataset.current_snapshot or 'none'}"
+        for name, dataset in decode_state(checkpoint.state, SiteState).datasets.items()
+    ]
+
+
+def _summarize_coordinator(state: CoordinatorState) -> list[str]:
+    return [
+        f"Datasets: {len(state.datasets)}. Sites: {len(state.sites)}. "
+        f"Analysts: {len(state.analysts)}. Catalogue entries: {state.catalogue_size}."
+    ]
 
 
 def _read_authorities(directory: Path) -> dict[str, str]:

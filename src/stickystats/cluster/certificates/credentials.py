@@ -12,6 +12,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 import uvloop
 
+from stickystats.cluster.backup.takeover import check_original_is_unreachable
 from stickystats.cluster.monitoring.status import (
     STATUS_TIMEOUT_S,
     get_cluster_status,
@@ -169,12 +170,14 @@ def _issue_certificates(
 
 def revoke_superseded(group_directory: Path, holder: str) -> dict[str, str]:
     """Revoke every earlier certificate of `holder`; return why each replica did not confirm."""
+    check_original_is_unreachable(group_directory)
     revocations = _list_earlier_certificates(group_directory, list_leaves(group_directory, holder))
     return uvloop.run(_revoke_serials(group_directory, revocations))
 
 
 def sign_revocations(group_directory: Path) -> None:
     """Issue the group's revocation list again, under its newest authority."""
+    check_original_is_unreachable(group_directory)
     uvloop.run(_revoke_serials(group_directory, Revocations()))
 
 

@@ -33,7 +33,8 @@ from stickystats.runtime.config import (
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import check_authority
 from stickystats.runtime.net.connection import create_tls_context
-from stickystats.runtime.net.joining import call_join
+from stickystats.runtime.net.joining import call_site_port
+from stickystats.runtime.net.proxy import Proxy
 from stickystats.site.server.backup_marker import write_join_rollback_id
 
 DEFAULT_REPLICA_COUNT = 3
@@ -164,10 +165,14 @@ async def _redeem_invitation(
     """Call every replica at once, so that a paused or unreachable one delays nothing."""
     failures = dict.fromkeys(invitation.coordinators, "no response")
 
+    shared_proxy = Proxy(proxy) if proxy else None
+
     async def call_until_answered(name: str, address: str) -> JoinResponse:
         while True:
             try:
-                payload = await call_join(name, address, context, proxy, request)
+                payload = await call_site_port(
+                    name, address, context, shared_proxy, "join", request
+                )
                 response = msgspec.msgpack.decode(payload, type=JoinResponse)
                 if not response.is_retryable:
                     return response

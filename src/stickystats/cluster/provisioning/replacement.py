@@ -9,6 +9,7 @@ import tomli_w
 import uvloop
 from msgspec.structs import replace
 
+from stickystats.cluster.backup.takeover import check_original_is_unreachable
 from stickystats.cluster.certificates.credentials import renew_certificates, revoke_superseded
 from stickystats.cluster.monitoring.status import (
     Node,
@@ -65,6 +66,7 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
         failures = _update_remote_sites(nodes, name, addresses.site)
         return Replacement(None, _update_sites(nodes, name, addresses.site), {}, failures)
     group_directory = node.config_path.parents[1]
+    check_original_is_unreachable(group_directory)
     updated = _move_config(node.config, addresses)
     if not (is_present(node.config_path) or (addresses.site and addresses.api)):
         _check_inferred_ports(node.config)

@@ -5,7 +5,6 @@ is the connection established: under TLS 1.3 a dialer learns late that its certi
 """
 
 import asyncio
-import base64
 import contextlib
 import socket
 import ssl
@@ -13,13 +12,13 @@ import struct
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple, cast
-from urllib.parse import unquote, urlsplit
 
 import msgspec
 
 from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.net.congestion import select_bbr
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
+from stickystats.runtime.net.proxy import Proxy
 from stickystats.runtime.net.tls import HANDSHAKE_TIMEOUT_S, start_tls_client
 from stickystats.versions import MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION
 
@@ -34,14 +33,18 @@ MAX_HELLO_BYTES = 4096
 CONNECT_TIMEOUT_S = 3.0
 UNACKNOWLEDGED_TIMEOUT_MS = 5000
 
-_MAX_FRAME_BYTES = {"peer": MAX_PEER_FRAME_BYTES, "join": MAX_JOIN_FRAME_BYTES}
+_MAX_FRAME_BYTES = {
+    "peer": MAX_PEER_FRAME_BYTES,
+    "join": MAX_JOIN_FRAME_BYTES,
+    "restore": MAX_JOIN_FRAME_BYTES,
+}
 # Linux 6.15 and later; the `socket` module does not define these.
 _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US = 44, 45
 _OPTIONAL_TCP_OPTIONS = {_TCP_RTO_MAX_MS: 1000, _TCP_RTO_MIN_US: 50_000}
 # `tcpi_total_retrans`, `tcpi_data_segs_out` and `tcpi_dsack_dups` of Linux's `tcp_info`.
 _TCP_INFO = struct.Struct("=100xI52xI56xI")
 
-Channel = Literal["replica", "peer", "rpc", "join"]
+Channel = Literal["replica", "peer", "rpc", "join", "restore"]
 
 
 class Hello(msgspec.Struct, forbid_unknown_fields=True):
@@ -272,7 +275,7 @@ def create_socket(family: int) -> socket.socket:
 
 
 async def dial_connection(
-    connection: Connection, address: str, context: ssl.SSLContext, proxy: str | None = None
+    connection: Connection, address: str, context: ssl.SSLContext, proxy: Proxy | None = None
 ) -> None:
     """Establish `connection` to `address`, or raise `OSError`."""
     host, port = parse_address(address)
@@ -304,27 +307,10 @@ async def _open_socket(host: str, port: int) -> socket.socket:
     raise failure
 
 
-async def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
-    loop = asyncio.get_running_loop()
-    url = urlsplit(proxy)
-    target = format_address(host, port)
-    request = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n"
-    if url.username:
-        credentials = f"{unquote(url.username)}:{unquote(url.password or '')}".encode()
-        request += f"Proxy-Authorization: Basic {base64.b64encode(credentials).decode()}\r\n"
+async def _open_tunnel(proxy: Proxy, host: str, port: int) -> socket.socket:
+    proxy.check_backoff()
     with contextlib.ExitStack() as cleanup:
-        stream = cleanup.enter_context(await _open_socket(url.hostname or "", url.port or 80))
-        response = b""
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            await loop.sock_sendall(stream, f"{request}\r\n".encode())
-            # The TLS client speaks first, so nothing can follow the header.
-            while b"\r\n\r\n" not in response and len(response) < 4 * MAX_HELLO_BYTES:
-                chunk = await loop.sock_recv(stream, MAX_HELLO_BYTES)
-                if not chunk:
-                    break
-                response += chunk
-        status_line = response.partition(b"\r\n")[0]
-        if not status_line.partition(b" ")[2].startswith(b"2"):
-            raise HandshakeError(f"proxy {url.hostname} refused CONNECT {target}: {status_line!r}")
+        stream = cleanup.enter_context(await _open_socket(proxy.host, proxy.port))
+        await proxy.open_tunnel(stream, format_address(host, port))
         cleanup.pop_all()
         return stream

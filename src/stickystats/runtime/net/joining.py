@@ -6,7 +6,8 @@ import ssl
 from collections.abc import Awaitable, Callable, Collection
 
 from stickystats.runtime.config import COORDINATOR_GROUP
-from stickystats.runtime.net.connection import Connection, HandshakeError, dial_connection
+from stickystats.runtime.net.connection import Channel, Connection, HandshakeError, dial_connection
+from stickystats.runtime.net.proxy import Proxy
 from stickystats.runtime.net.rpc import check_identity
 from stickystats.runtime.tasks import TaskOwner
 
@@ -58,12 +59,17 @@ class JoinServer:
             connection.close("the join has ended")
 
 
-async def call_join(
-    replica: str, address: str, context: ssl.SSLContext, proxy: str | None, payload: bytes
+async def call_site_port(
+    replica: str,
+    address: str,
+    context: ssl.SSLContext,
+    proxy: Proxy | None,
+    channel: Channel,
+    payload: bytes,
 ) -> bytes:
     """Send `payload` to the coordinator `replica`, and return its response or raise `OSError`."""
     connection = Connection(
-        lambda connection: check_identity(connection.identity, COORDINATOR_GROUP, replica), "join"
+        lambda connection: check_identity(connection.identity, COORDINATOR_GROUP, replica), channel
     )
     response = _expect_frame(connection, is_deferred=True)
     try:
@@ -74,7 +80,7 @@ async def call_join(
                 raise ConnectionError(connection.close_reason)
             return frame
     finally:
-        connection.close("the join has ended")
+        connection.close("the call has ended")
 
 
 def _expect_frame(connection: Connection, is_deferred: bool = False) -> Awaitable[bytes | None]:

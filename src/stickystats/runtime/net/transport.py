@@ -10,8 +10,9 @@ import logging
 import random
 import socket
 import ssl
+import time
 from collections.abc import Callable, Collection, Mapping
-from functools import partial
+from functools import cached_property, partial
 from typing import Protocol
 
 import msgspec
@@ -35,7 +36,9 @@ from stickystats.runtime.net.connection import (
     create_tls_context,
     dial_connection,
 )
-from stickystats.runtime.net.joining import JoinServer
+from stickystats.runtime.net.joining import JOIN_TIMEOUT_S, JoinServer
+from stickystats.runtime.net.proxy import Proxy, ProxyRefusal
+from stickystats.runtime.net.restore_guard import RestoreGuard
 from stickystats.runtime.net.revocation_recovery import READ_LISTS_METHOD, RevocationRecovery
 from stickystats.runtime.net.revocations import REVOCATION_FRAME_PREFIX, REVOCATION_METHOD
 from stickystats.runtime.net.rpc import Handler, RpcClient, RpcError, RpcServer, check_identity
@@ -48,6 +51,7 @@ MIN_RETRY_S = 0.02
 MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry can be frequent.
 MAX_HANDSHAKE_RETRY_S = 2.0
 MAX_CONNECTIONS_PER_SITE = 16
+REDIAL_PERIOD_S = MAX_HANDSHAKE_RETRY_S + 0.5  # Within it, every running site replica dials again.
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +101,12 @@ class Transport:
         self.join_server: JoinServer | None = None  # Set by a coordinator.
         self._group_context = self._create_context(is_server=False)
         self.trust = TrustStore(config, lambda pem: self._get_site_port().trust_authority(pem))
+        self.proxy = Proxy(config.proxy) if config.proxy else None
+        self._restore_guard = RestoreGuard(
+            config, self.addresses, self.trust.revocations.is_revoked
+        )
+        self._restore_connections: set[Connection] = set()
+        self._trusted_since_s: dict[str, float] = {}  # By site.
         self._site_port = (
             SitePort(config, partial(self._create_inbound_connection, self._accept_site))
             if config.site_address
@@ -118,6 +128,10 @@ class Transport:
         """Bind the ports and start dialing. Raises `ConfigError` if a port cannot be bound."""
         config = self._config
         self._listener = listener
+        if self._restore_guard.is_pending:
+            await self._restore_guard.check_group_ports(self._group_context)
+        if self._restore_guard.is_pending:
+            await self._restore_guard.check_coordinators(self._peer_context, self.proxy)
         self._group_server = await create_tls_server(
             partial(self._create_inbound_connection, self._accept_replica),
             await self._bind_socket(config.peers[config.name]),
@@ -132,15 +146,23 @@ class Transport:
             if name > config.name:
                 self._tasks.start_task(self._maintain_link(peer, self._group_context, None))
         if config.coordinators:
-            context = create_tls_context(
-                config.certificate_file,
-                config.key_file,
-                config.coordinator_authority_file,
-                is_server=False,
-            )
-            for name in config.coordinators:
-                peer = Peer(COORDINATOR_GROUP, name)
-                self._tasks.start_task(self._maintain_link(peer, context, config.proxy))
+            self._tasks.start_task(self._dial_coordinators(self._peer_context))
+
+    @cached_property
+    def _peer_context(self) -> ssl.SSLContext:
+        config = self._config
+        files = (config.certificate_file, config.key_file, config.coordinator_authority_file)
+        return create_tls_context(*files, is_server=False)
+
+    async def _dial_coordinators(self, context: ssl.SSLContext) -> None:
+        retry_s = MAX_RETRY_S
+        while self._restore_guard.is_pending:
+            await asyncio.sleep(retry_s)
+            retry_s = min(1.2 * retry_s, MAX_HANDSHAKE_RETRY_S)
+            await self._restore_guard.check_coordinators(context, self.proxy)
+        for name in self._config.coordinators:
+            peer = Peer(COORDINATOR_GROUP, name)
+            self._tasks.start_task(self._maintain_link(peer, context, self.proxy))
 
     def close(self) -> None:
         """Close everything, with no further listener callbacks."""
@@ -153,7 +175,11 @@ class Transport:
         self._rpc_server.close()
         self._list_recovery.close()
         self._rpc_client.close()
-        for connection in (*self._links.values(), *self._rpc_connections):
+        for connection in (
+            *self._links.values(),
+            *self._rpc_connections,
+            *self._restore_connections,
+        ):
             connection.flush()
             connection.close("the transport is closed")
         if self._site_port:
@@ -216,6 +242,7 @@ class Transport:
     def set_site_authorities(self, authorities: Mapping[str, bytes]) -> None:
         """Accept, for each site, the leaves issued by its PEM authority; disconnect the rest."""
         changed_sites = self.trust.set_site_authorities(authorities)
+        self._trusted_since_s |= dict.fromkeys(changed_sites, time.monotonic())
         self._recover_damaged_lists(changed_sites)
         self._get_site_port().set_site_count(len(self.trust.site_authorities))
         self.on_sites(self.trust.site_authorities.keys())
@@ -313,7 +340,9 @@ class Transport:
     def _create_inbound_connection(self, authorize: Callable[[Connection], None]) -> Connection:
         return Connection(partial(self._authorize_inbound, authorize))
 
-    async def _maintain_link(self, peer: Peer, context: ssl.SSLContext, proxy: str | None) -> None:
+    async def _maintain_link(
+        self, peer: Peer, context: ssl.SSLContext, proxy: Proxy | None
+    ) -> None:
         channel: Channel = "replica" if peer.group == self._config.group else "peer"
         closed = asyncio.Event()
         loop = asyncio.get_running_loop()
@@ -343,7 +372,7 @@ class Transport:
                     retry_s = MIN_RETRY_S
             except OSError as error:
                 failure_count += 1
-                if isinstance(error, HandshakeError | ConnectionResetError):
+                if isinstance(error, HandshakeError | ProxyRefusal | ConnectionResetError):
                     max_retry_s = MAX_HANDSHAKE_RETRY_S
                 if (reason := str(error) or type(error).__name__) != last_reasons.get(address):
                     last_reasons[address] = reason
@@ -383,10 +412,29 @@ class Transport:
             return self.join_server.accept_connection(connection)
         self.trust.check_site(connection)
         group, name, *_ = connection.identity
+        if connection.channel == "restore":
+            return self._accept_restore_query(connection)
         others = sum(peer.group == group and peer.replica != name for peer in self._links)
         if others >= MAX_CONNECTIONS_PER_SITE:
             raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")
         self._attach_link(connection)
+
+    def _accept_restore_query(self, connection: Connection) -> None:
+        """Tell a site's `RestoreGuard` which certificates of that site are connected."""
+        group, connections = connection.identity.group, self._restore_connections
+        if time.monotonic() < self._trusted_since_s[group] + REDIAL_PERIOD_S:
+            raise HandshakeError(f"other replicas of {group} may not have connected yet")
+        if sum(other.identity.group == group for other in connections) >= MAX_CONNECTIONS_PER_SITE:
+            raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")
+
+        def send_identities(_: bytes) -> None:
+            links = [link for peer, link in self._links.items() if peer.group == group]
+            connection.send(msgspec.json.encode([link.identity for link in links]))
+
+        connections.add(connection)
+        connection.on_frame = send_identities
+        connection.on_close = partial(connections.discard, connection)
+        asyncio.get_running_loop().call_later(JOIN_TIMEOUT_S, connection.close, "timeout")
 
     def _check_revocation(self, connection: Connection) -> None:
         if self._is_closed:

@@ -59,7 +59,8 @@ class TrustStore:
         from stickystats.runtime.net.certificates import is_issued_by
 
         group, name, *_ = connection.identity
-        if connection.channel != "peer" or name == ADMIN_NAME or group == self._config.group:
+        is_site_channel = connection.channel in ("peer", "restore")
+        if not is_site_channel or name == ADMIN_NAME or group == self._config.group:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
         authority = self.site_authorities.get(group)
         if authority is None or not is_issued_by(connection.certificate, authority):
