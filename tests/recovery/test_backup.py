@@ -150,7 +150,7 @@ def test_comparison_extracts_no_key_of_the_replaced_backup(network, tmp_path, mo
 
 KILLED_BACKUP_SCRIPT = """
 import os, pathlib, signal, sys
-from stickystats.cluster import backup
+from stickystats.cluster.backup import archives as backup
 backup._verify_ledger = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
 backup.create_backup(pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3])
 """
