@@ -85,7 +85,7 @@ def build_body(*statistics):
 def test_description_is_valid_and_has_exactly_the_routes(api):
     OpenAPIV31SpecValidator(api.description).validate()
     application = create_application(
-        Router(Mock(), Mock(), Mock(), Mock()).routes, AsyncMock(), Mock()
+        Router(Mock(), Mock(), Mock(), Mock(), Mock()).routes, AsyncMock(), Mock()
     )
     routes = {
         f"{item.method} {item.resource.canonical}"

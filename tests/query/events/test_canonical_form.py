@@ -4,8 +4,6 @@ from hashlib import sha256
 
 import pytest
 
-from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
-from stickystats.query.canonical.normal_form import Normalizer
 from stickystats.query.canonical.predicate import iterate_leaves
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.compiler import Compiler
@@ -117,22 +115,11 @@ def test_form_survives_a_schema_extension(texts):
     assert encode_text(texts[0], schema=parse_schema(text)) == encode_text(texts[0])
 
 
-def test_filter_on_events_is_a_predicate_on_derived_columns():
+def test_conjuncts_on_events_are_one_derived_column():
     compiler = Compiler(Graph(SCHEMA), {}, {"a": "exists(labs)", "b": "first(labs).flag <> 'low'"})
-    converter = compiler.converter
-    normalizer = Normalizer(converter.simplifier, CURRENT_FORM_VERSION)
-    first, second = (
-        normalizer.normalize_predicate(compiler.compile_predicate(text), None)
-        for text in ("a AND b OR NOT a AND smoker", "(a OR smoker) AND (NOT a OR b)")
-    )
-    assert first == second
-    leaves = {
-        converter.nodes_by_column[leaf.column]: leaf
-        for leaf in iterate_leaves(converter.simplifier.name_categories(first))
-    }
-    count, flag, smoker = map(compiler.compile_value, ("count(labs)", "first(labs).flag", "smoker"))
-    assert leaves.keys() == {count, flag, smoker}
-    assert (leaves[flag].values, leaves[smoker].column) == (("high",), "smoker")
+    predicate = compiler.compile_predicate("a AND sex = 'male' AND (b OR smoker)")
+    condition = compiler.compile_condition("(smoker OR b) AND a")
+    assert {leaf.column for leaf in iterate_leaves(predicate)} == {"sex", condition.column_name}
 
 
 def test_rendering_is_a_request():

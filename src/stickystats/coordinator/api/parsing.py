@@ -30,6 +30,7 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
+from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.statistics.pooled import PooledMechanism
@@ -64,9 +65,15 @@ def read_target(body: bytes) -> tuple[str, bytes | None]:
 
 
 class BodyParser:
-    def __init__(self, backend: Backend, queues: AnalystQueues) -> None:
+    def __init__(
+        self,
+        backend: Backend,
+        queues: AnalystQueues,
+        get_vocabulary: VocabularySource = get_unavailable_vocabulary,
+    ) -> None:
         self._backend = backend
         self._queues = queues
+        self._get_vocabulary = get_vocabulary
 
     async def build_command(
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
@@ -251,6 +258,6 @@ class BodyParser:
     async def _canonicalize_body(
         self, caller: Caller, body: bytes, schema: bytes, pooling: Pooling
     ) -> CanonicalRequest:
-        job = partial(canonicalize_body, body, schema, pooling)
-        bounded_job = partial(canonicalize_bounded, body, schema, pooling)
+        job = partial(canonicalize_body, body, schema, pooling, self._get_vocabulary)
+        bounded_job = partial(canonicalize_bounded, body, schema, pooling, self._get_vocabulary)
         return await self._queues.run_job(caller.name, len(body), job, bounded_job=bounded_job)

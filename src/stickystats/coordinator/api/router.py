@@ -31,6 +31,11 @@ from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.commands import RecordOutcome
 from stickystats.coordinator.state.model import Refused
 from stickystats.query.errors import InvalidRequest, TooLarge
+from stickystats.query.events.vocabulary import (
+    VocabularySource,
+    VocabularyUnavailable,
+    get_unavailable_vocabulary,
+)
 from stickystats.runtime.config import MOVED_REPLICAS_HEADER
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.pool import WorkerError, WorkerPool
@@ -53,6 +58,8 @@ def _convert_error(error: Exception) -> Problem:
             return Problem(
                 "too_large" if isinstance(error, TooLarge) else "invalid_request", str(error)
             )
+        case VocabularyUnavailable():
+            return Problem("unavailable", str(error))
         case DamagedState() | OSError():
             # The database is damaged, unreadable or closed. Another replica can answer.
             logger.warning("a call failed: %s", error)
@@ -66,13 +73,19 @@ def _convert_error(error: Exception) -> Problem:
 
 class Router:
     def __init__(
-        self, backend: Backend, transport: Transport, pool: WorkerPool, index: CatalogueIndex
+        self,
+        backend: Backend,
+        transport: Transport,
+        pool: WorkerPool,
+        index: CatalogueIndex,
+        get_vocabulary: VocabularySource = get_unavailable_vocabulary,
     ) -> None:
         self._backend = backend
         self._moves = transport.addresses.moves
         authenticator = self._authenticator = Authenticator(backend)
         queues = AnalystQueues(pool)
-        parser, waiting_sites = BodyParser(backend, queues), WaitingSites(backend, transport)
+        parser = BodyParser(backend, queues, get_vocabulary)
+        waiting_sites = WaitingSites(backend, transport)
         self.releases = ReleaseHandlers(backend, authenticator, waiting_sites, parser)
         # By the digest of a body. Front ends cache the others; see `ParsedBody.is_expanded`.
         self.expanded_bodies: SizedCache[bytes, ParsedBody] = SizedCache(EXPANDED_BODY_CACHE_BYTES)

@@ -4,7 +4,7 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stickystats.privacy.amounts import format_cost
 from stickystats.query.errors import (
@@ -14,13 +14,19 @@ from stickystats.query.errors import (
     UnmatchableCode,
     check_limit,
 )
+from stickystats.query.events.code_sets import SetWarning
+from stickystats.query.events.vocabulary import (
+    VocabularySource,
+    VocabularyUnavailable,
+    get_unavailable_vocabulary,
+)
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.request import (
     Pooling,
     ReleaseRequest,
     decode_request,
-    define_statistics,
+    define_request,
     read_expected_count,
 )
 from stickystats.query.schema.model import decode_cached_schema
@@ -35,7 +41,7 @@ MAX_INLINE_STEPS = 10_000
 MAX_BOUNDED_STEPS = 50_000
 MAX_BOUNDED_MARGIN_SITES = 1000  # The number of margins times the number of sites.
 
-_encode_source = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
+_encode_sorted = msgspec.json.Encoder(decimal_format="number", order="sorted").encode
 
 
 class CanonicalRequest(msgspec.Struct, frozen=True):
@@ -53,12 +59,20 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     spelling_error: str = ""
     # Which expression is too long. Such a request may only repeat a saved release.
     size_error: str = ""
+    # Per statistic; see `DefinedStatistic`. Neither field affects the definitions.
+    axis_indexes: tuple[tuple[int, ...], ...] = ()
+    set_warnings: tuple[SetWarning, ...] = ()
 
 
-def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
+def canonicalize_body(
+    body: bytes,
+    schema: bytes,
+    pooling: Pooling,
+    get_vocabulary: VocabularySource = get_unavailable_vocabulary,
+) -> CanonicalRequest:
     with pause_garbage_collection():
         request = decode_request(body)
-        arguments = (request, schema, pooling, MAX_CANONICALIZATION_STEPS)
+        arguments = (request, schema, pooling, get_vocabulary, MAX_CANONICALIZATION_STEPS)
         try:
             return _define_request(*arguments)
         except ExpressionTooLong as error:
@@ -70,12 +84,17 @@ def canonicalize_body(body: bytes, schema: bytes, pooling: Pooling) -> Canonical
             raise
 
 
-def canonicalize_bounded(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest:
+def canonicalize_bounded(
+    body: bytes,
+    schema: bytes,
+    pooling: Pooling,
+    get_vocabulary: VocabularySource = get_unavailable_vocabulary,
+) -> CanonicalRequest:
     """As `canonicalize_body`, for a small `body`. Raises `TooLarge` if it is costly."""
     request = decode_request(body)
     margin_work = _count_margins(request) * pooling.site_count
     check_limit("the number of margins times that of sites", margin_work, MAX_BOUNDED_MARGIN_SITES)
-    return _define_request(request, schema, pooling, MAX_BOUNDED_STEPS)
+    return _define_request(request, schema, pooling, get_vocabulary, MAX_BOUNDED_STEPS)
 
 
 def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> CanonicalRequest | None:
@@ -87,9 +106,21 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
     if _count_margins(request):
         return None
     try:
-        return _define_request(request, schema, pooling, MAX_INLINE_STEPS)
-    except TooLarge:
+        return _define_request(
+            request, schema, pooling, get_unavailable_vocabulary, MAX_INLINE_STEPS
+        )
+    except (TooLarge, VocabularyUnavailable):
         return None
+
+
+def _encode_source(request: ReleaseRequest) -> bytes:
+    """Its digest is stored, so a request without events keeps the bytes of earlier versions."""
+    fields = asdict(request) | {"snapshot": None, "purpose": ""}
+    if request.code_sets or request.define:
+        fields["define"] = msgspec.Raw(msgspec.json.encode(request.define))  # Its order matters.
+    else:
+        del fields["code_sets"], fields["define"]
+    return _encode_sorted(fields)
 
 
 def _count_margins(request: ReleaseRequest) -> int:
@@ -98,24 +129,30 @@ def _count_margins(request: ReleaseRequest) -> int:
 
 def _define_request(
     request: ReleaseRequest,
-    schema: bytes,
+    encoded_schema: bytes,
     pooling: Pooling,
+    get_vocabulary: VocabularySource,
     max_step_count: int,
     checks_text_size: bool = True,
 ) -> CanonicalRequest:
-    arguments = (request, decode_cached_schema(schema), pooling, max_step_count)
-    define_pairs = partial(define_statistics, *arguments, checks_text_size=checks_text_size)
+    schema = decode_cached_schema(encoded_schema)
+    run_definition = partial(
+        define_request,
+        *(request, schema, pooling, max_step_count),
+        checks_text_size=checks_text_size,
+        vocabulary=get_vocabulary(schema.vocabulary),
+    )
     try:
-        pairs, spelling_error = define_pairs(), ""
+        result, spelling_error = run_definition(), ""
     except UnmatchableCode as error:
         try:
-            pairs, spelling_error = define_pairs(validates_codes=False), str(error)
+            result, spelling_error = run_definition(validates_codes=False), str(error)
         except InvalidRequest as other_error:
             # Under the full limit, the request may turn out to repeat an admitted release.
             if isinstance(other_error, TooLarge) and max_step_count < MAX_CANONICALIZATION_STEPS:
                 raise
             raise error from None
-    statistics, definitions = zip(*pairs, strict=True)
+    statistics, definitions, axis_indexes, _ = zip(*result.statistics, strict=True)
     return CanonicalRequest(
         request.purpose,
         definitions,
@@ -124,8 +161,10 @@ def _define_request(
         tuple(map(read_expected_count, request.statistics)),
         sum([statistic.word_count for statistic in statistics]),
         tuple(sorted(set().union(*map(get_columns, statistics)))),
-        _encode_source(replace(request, snapshot=None, purpose="")),
+        _encode_source(request),
         _count_margins(request) > 0,
         get_required_version([statistic.kind for statistic in statistics]),
         spelling_error,
+        axis_indexes=axis_indexes,
+        set_warnings=tuple(result.set_warnings),
     )

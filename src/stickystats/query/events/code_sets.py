@@ -10,6 +10,7 @@ from stickystats.query.canonical.code_patterns import parse_code_patterns
 from stickystats.query.canonical.sets import build_code_set
 from stickystats.query.errors import (
     InvalidRequest,
+    UnmatchableCode,
     call_at,
     check_limit,
     quote_input,
@@ -89,6 +90,18 @@ class CodeSetResolver:
                 self.warnings.append(warning)
         return CodeSet(expression, expansion.digest, system)
 
+    def resolve_codes(self, value: object, column: Column) -> tuple[str, ...]:
+        """Return the normalized codes of an untrusted array, in its order."""
+        codes: dict[str, None] = {}
+        for text in _read_codes(value):
+            expression = self.resolve_set(SetRequest((text,)), column).expression
+            if len(expression.codes) != 1:
+                raise InvalidRequest(f"{quote_input(text)} is not one code; use a `cases` axis")
+            if expression.codes[0] in codes:
+                raise InvalidRequest(f"code {quote_input(text)} appears twice")
+            codes[expression.codes[0]] = None
+        return tuple(codes)
+
     def _normalize_set(self, request: SetRequest, column: Column) -> SetExpression:
         self._expander.collect_codes(request.codes + request.descendants)
         validates_codes = self._validates_codes
@@ -147,7 +160,7 @@ def _refuse_set(warning: SetWarning, expansion: Expansion) -> None:
         problem = f"no code is of domain {domain!r}, which column {warning.column!r} holds"
     else:
         return
-    raise InvalidRequest(
+    raise UnmatchableCode(
         f'{problem}; correct the codes, or use a code set with "allow_unknown": true'
     )
 

@@ -92,6 +92,11 @@ class Compiler:
         """Return one value per patient. That of a condition is a boolean, which can be null."""
         return self._compile_text(text, self._convert_to_output)
 
+    def compile_name(self, name: str) -> Node:
+        """As `compile_value`, for the unquoted name of a definition."""
+        self._aliases = []
+        return self._convert_to_output(self._resolve_name(name))
+
     def compile_condition(self, text: str) -> Node:
         """Return whether `text` is true, which is never null."""
         return self.converter.build_condition(

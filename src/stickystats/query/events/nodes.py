@@ -10,6 +10,8 @@ from stickystats.query.events.expansion import Expansion
 from stickystats.query.schema.event_tables import PERIOD_COLUMNS
 from stickystats.query.schema.model import Column
 
+DERIVED_PREFIX = "#"  # No declared column's name has this character.
+
 
 class EventsType(NamedTuple):
     columns: dict[str, Column]
@@ -32,6 +34,11 @@ class Node:
     depth: int
     # The number of nodes with `fields` below and including this one, counted once per use.
     expanded_size: int
+
+    @property
+    def column_name(self) -> str:
+        """The name of this value as a derived column."""
+        return DERIVED_PREFIX + self.digest.hex()
 
     @property
     def value_type(self) -> Column:
@@ -76,6 +83,10 @@ class Node:
         elif isinstance(self.origin.operation, ops.Union):
             advice = f"a union has the columns that all its operands have with one type; {advice}"
         raise InvalidRequest(f"the events have no column {quote_input(name)}; {advice}")
+
+
+def is_derived_column(name: str) -> bool:
+    return name.startswith(DERIVED_PREFIX)
 
 
 def list_nodes(outputs: Iterable[Node]) -> list[Node]:

@@ -31,12 +31,10 @@ from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.graph import Graph, check_expanded_size
-from stickystats.query.events.nodes import Node
-from stickystats.query.events.value_types import ORDERED_TYPES
+from stickystats.query.events.nodes import Node, is_derived_column
+from stickystats.query.events.value_types import CONDITION_TYPE, ORDERED_TYPES
 from stickystats.query.schema.event_tables import DATE_COLUMNS
 from stickystats.query.schema.model import Column, Schema
-
-DERIVED_PREFIX = "#"  # No declared column's name has this character.
 
 
 class Logical(NamedTuple):
@@ -50,21 +48,31 @@ class Logical(NamedTuple):
 
 
 class DerivedSchema(Schema, frozen=True):
-    """The patients' schema, in which `get_column` also finds derived columns."""
+    """The patients' schema, in which `get_column` also finds derived columns.
+
+    An undeclared one is a condition, as is every derived column in a `where` or a case.
+    """
 
     derived_columns: dict[str, Column] = {}  # noqa: RUF012 (msgspec copies it per instance)
 
     def get_column(self, name: str) -> Column:
-        return self.derived_columns.get(name) or super().get_column(name)
+        if column := self.derived_columns.get(name):
+            return column
+        if is_derived_column(name):
+            return replace(CONDITION_TYPE, name=name)
+        return super().get_column(name)
+
+
+def create_derived_schema(schema: Schema) -> DerivedSchema:
+    return DerivedSchema(schema.dataset, schema.key, schema.columns)
 
 
 class PredicateConverter:
     """Converts values to columns, and predicates on those columns back to nodes."""
 
     def __init__(self, graph: Graph, max_step_count: int) -> None:
-        patients = graph.schema
         self.graph = graph
-        self.schema = DerivedSchema(patients.dataset, patients.key, patients.columns)
+        self.schema = create_derived_schema(graph.schema)
         self.simplifier = Simplifier(self.schema, max_step_count)
         self.nodes_by_column: dict[str, Node] = {}
         self._columns_by_node: dict[tuple[Node, bool], Column] = {}
@@ -72,7 +80,7 @@ class PredicateConverter:
     def declare_column(self, node: Node, is_extensible: bool = True) -> Column:
         """Without `is_extensible`, a category has its declared values only."""
         if (column := self._columns_by_node.get((node, is_extensible))) is None:
-            column, name = node.value_type, DERIVED_PREFIX + node.digest.hex()
+            column, name = node.value_type, node.column_name
             if is_extensible and column.type == "category":
                 column = replace(column, name=f"{name}+", maximum=len(column.values))
             elif not isinstance(node.operation, ops.PatientColumn):
@@ -102,8 +110,23 @@ class PredicateConverter:
         return self.simplifier.simplify_predicate(self._check_term(term))
 
     def build_row_predicate(self, term: Logical) -> Predicate:
-        """As `simplify_term`, for a statistic's `where` or case instead of for a form."""
-        return self.simplifier.simplify_predicate(self._restrict_categories(self._check_term(term)))
+        """As `simplify_term`, for a statistic's `where` or case instead of for a form.
+
+        The conjuncts that read a derived column become one boolean column, which is never null.
+        """
+        simplify_predicate = self.simplifier.simplify_predicate
+        predicate = simplify_predicate(self._restrict_categories(self._check_term(term)))
+        if not self._is_derived(predicate):
+            return predicate
+        predicate = self.simplify_term(term)
+        row_terms: list[Predicate] = []
+        derived_terms: list[Predicate] = []
+        for conjunct in predicate.terms if isinstance(predicate, predicates.And) else [predicate]:
+            (derived_terms if self._is_derived(conjunct) else row_terms).append(conjunct)
+        if derived_terms:
+            node = self.convert_predicate(_conjoin_predicates(derived_terms))
+            row_terms.append(build_range_set(self.declare_column(node), [(1, 1)]))
+        return simplify_predicate(self._restrict_categories(_conjoin_predicates(row_terms)))
 
     def build_condition(self, term: Logical) -> Node:
         return self.convert_predicate(self.simplify_term(term))
@@ -158,6 +181,12 @@ class PredicateConverter:
         ]
         return add_node(ops.InRanges(tuple(ranges), leaf.includes_null), subject)
 
+    def _is_derived(self, predicate: Predicate) -> bool:
+        return not all(
+            isinstance(self.nodes_by_column[leaf.column].operation, ops.PatientColumn)
+            for leaf in predicates.iterate_leaves(predicate)
+        )
+
     def _check_term(self, term: Logical) -> Predicate:
         """Return where `term` is true, after bounding the work and depth of a pass over that."""
         self.graph.add_steps(term.size)
@@ -172,6 +201,10 @@ class PredicateConverter:
         self.simplifier.add_steps(len(predicate.ranges))
         column = self.declare_column(self.nodes_by_column[predicate.column], is_extensible=False)
         return build_range_set(column, predicate.ranges, predicate.includes_null)
+
+
+def _conjoin_predicates(terms: list[Predicate]) -> Predicate:
+    return predicates.And(tuple(terms)) if len(terms) > 1 else terms[0]
 
 
 def _get_domain(node: Node) -> Column:

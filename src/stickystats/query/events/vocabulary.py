@@ -1,7 +1,7 @@
 """What the event language needs from a vocabulary."""
 
 from collections.abc import Callable, Collection, Iterable
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from stickystats.query.schema.model import Column
 
@@ -37,6 +37,19 @@ class Vocabulary(Protocol):
 
 # Maps the digest that a schema pins to its vocabulary, and None to None.
 VocabularySource = Callable[[str | None], Vocabulary | None]
+
+
+class _UnavailableVocabulary:
+    def _raise_unavailable(self, *_: object, **__: object) -> NoReturn:
+        raise VocabularyUnavailable("this process reads no vocabulary")
+
+    has_system = get_domain = iterate_codes = _raise_unavailable
+    iterate_descendants = iterate_source_codes = _raise_unavailable
+
+
+def get_unavailable_vocabulary(digest: str | None) -> Vocabulary | None:
+    """The `VocabularySource` of an event loop, which must not wait for a file's pages."""
+    return None if digest is None else _UnavailableVocabulary()
 
 
 def get_vocabulary_system(column: Column) -> str | None:

@@ -19,6 +19,7 @@ from stickystats.query.canonical.predicate_codec import (
     encode_where,
 )
 from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, quote_input
+from stickystats.query.events.form import EventForm
 from stickystats.query.schema.units import BOOLEAN_VALUES, ColumnType, parse_unit_list, parse_units
 from stickystats.query.statistics.model import (
     COST_DECIMAL_PLACES,
@@ -48,7 +49,14 @@ class _AxisFields(msgspec.Struct, omit_defaults=True):
     cases: list[Node] | None = None
 
 
+class _EventFields(msgspec.Struct):
+    inputs: tuple[str, ...]
+    graph: msgspec.Raw
+    types: tuple[str, ...]
+
+
 _NO_WHERE = msgspec.Raw()
+_EVENTS_KEY = b',"events":{'  # A string cannot contain this, since its quotes would be escaped.
 
 
 class _Definition(msgspec.Struct, omit_defaults=True, kw_only=True):
@@ -61,6 +69,7 @@ class _Definition(msgspec.Struct, omit_defaults=True, kw_only=True):
     upper: str | None = None
     where: msgspec.Raw = _NO_WHERE  # An encoded `Node`; empty for TRUE.
     by: tuple[_AxisFields, ...] = ()
+    events: _EventFields | None = None
     epsilon: str | None = None
     rho: str | None = None
     version: int
@@ -91,12 +100,21 @@ def encode_with_filter(statistic: Statistic, where: bytes | msgspec.Raw) -> byte
         fields.column, fields.type = measure.column, measure.type
         fields.scale = encode_scale(measure.type, measure.scale)
         fields.lower, fields.upper = format_clamp(measure)
+    if form := statistic.events:
+        fields.events = _EventFields(form.inputs, msgspec.Raw(form.graph), form.types)
     setattr(fields, statistic.cost.unit, format_amount(statistic.cost.amount))
     return msgspec.json.encode(fields)
 
 
+def has_events(definition: bytes) -> bool:
+    return _EVENTS_KEY in definition
+
+
 def decode_statistic(definition: bytes) -> Statistic:
-    """Decode untrusted bytes. Raises InvalidRequest unless they are a valid definition."""
+    """Decode untrusted bytes. Raises InvalidRequest unless they are a valid definition.
+
+    The contents of `events` need a schema, so only `bind_statistics` checks them.
+    """
     check_limit("the definition's size in bytes", len(definition), limits.MAX_DEFINITION_BYTES)
     try:
         fields = _decode_fields(definition)
@@ -165,7 +183,9 @@ def _build_statistic(fields: _Definition) -> Statistic:
     where, node_count = _decode_where(bytes(fields.where))
     decoder = PredicateDecoder(node_count)
     axes = tuple([_decode_axis(axis, decoder) for axis in fields.by])
-    return Statistic(fields.kind, cost, where, axes, measure, fields.pooled)
+    events = fields.events
+    form = EventForm(events.inputs, bytes(events.graph), events.types) if events else None
+    return Statistic(fields.kind, cost, where, axes, measure, fields.pooled, form)
 
 
 def _encode_axis(axis: Axis) -> _AxisFields:
@@ -185,10 +205,12 @@ def _decode_axis(fields: _AxisFields, decoder: PredicateDecoder) -> Axis:
         return CasesAxis(tuple([decoder.decode_predicate(case) for case in fields.cases]))
     if fields.column and fields.type == "boolean":
         return ValuesAxis(fields.column, "boolean", BOOLEAN_VALUES, fields.null)
-    if fields.column and fields.type == "category" and fields.values:
+    if fields.column and fields.type in ("category", "code") and fields.values:
+        if fields.type == "code":
+            check_limit("the number of an axis's codes", len(fields.values), limits.MAX_AXIS_CODES)
         if len(set(fields.values)) < len(fields.values):
             raise ValueError("an axis has duplicate values")
-        return ValuesAxis(fields.column, "category", fields.values, fields.null)
+        return ValuesAxis(fields.column, fields.type, fields.values, fields.null)
     texts = fields.edges or []
     if fields.column and fields.type in ("integer", "decimal", "date") and len(texts) > 1:
         check_limit("the cell count", len(texts) - 1, limits.MAX_CELLS)

@@ -15,6 +15,9 @@ from stickystats.query.statistics.model import (
     format_edges,
 )
 
+# Of a response to a release request. Per statistic, the index in its `by` of each of its `axes`.
+AXIS_INDEXES_HEADER = "Axis-Indexes"
+
 
 class AxisLabels(msgspec.Struct, frozen=True):
     """An entry of a document's `axes`. None labels the null cell and the cell for no case.

@@ -6,6 +6,8 @@ from stickystats.query.canonical.predicate import FALSE, And, Predicate
 from stickystats.query.canonical.sets import build_range_set
 from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import TooLarge
+from stickystats.query.events.nodes import is_derived_column
+from stickystats.query.events.predicates import create_derived_schema
 from stickystats.query.schema.model import Schema
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
 
@@ -17,7 +19,7 @@ class EmptyCellFinder:
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
-        self._simplifier = Simplifier(schema, MAX_STEPS)
+        self._simplifier = Simplifier(create_derived_schema(schema), MAX_STEPS)
 
     def describe_empty_cells(self, statistic: Statistic) -> str | None:
         """Describe the first case, or whole axis of edges, that must be empty."""
@@ -28,7 +30,7 @@ class EmptyCellFinder:
     def _describe_empty_cells(self, statistic: Statistic) -> str | None:
         remaining = self._simplifier.index_categories(statistic.where)
         for axis in statistic.axes:
-            if isinstance(axis, EdgesAxis):
+            if isinstance(axis, EdgesAxis) and not is_derived_column(axis.column):
                 column = self.schema.get_column(axis.column)
                 ranges = [(axis.edges[0], axis.edges[-1] - 1)]
                 if self._intersect_predicates(remaining, build_range_set(column, ranges)) == FALSE:
@@ -37,11 +39,12 @@ class EmptyCellFinder:
                 remaining = self._intersect_predicates(remaining, counted)
             elif isinstance(axis, CasesAxis):
                 cases = map(self._simplifier.index_categories, axis.cases)
+                unassigned = remaining
                 for number, case in enumerate(cases, 1):
-                    if self._intersect_predicates(remaining, case) == FALSE:
+                    if self._intersect_predicates(unassigned, case) == FALSE:
                         return f"case {number}, after the filter, the edges and earlier cases,"
                     unmatched = self._simplifier.negate_predicate(case)
-                    remaining = self._intersect_predicates(remaining, unmatched)
+                    unassigned = self._intersect_predicates(unassigned, unmatched)
         return None
 
     def _intersect_predicates(self, first: Predicate, second: Predicate) -> Predicate:

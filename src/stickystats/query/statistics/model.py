@@ -25,6 +25,8 @@ from stickystats.query.canonical.predicate import (
 )
 from stickystats.query.canonical.predicate_codec import check_ascending
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input
+from stickystats.query.events.form import EventForm
+from stickystats.query.events.nodes import is_derived_column
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import MAX_WIDTH, ColumnType, format_units
 from stickystats.query.statistics.pooled import PooledMechanism
@@ -37,7 +39,7 @@ _VALUES_PER_CELL = {"count": 1, "histogram": 1, "mean": 2, "variance": 3}
 class ValuesAxis(msgspec.Struct, frozen=True):
     """One cell per value, in schema order ("false", "true" for a boolean), then the null cell.
 
-    Cell i holds units i. A row whose category value is not listed is not counted.
+    A row whose value is not listed is not counted. Only a derived column has type code.
     """
 
     column: str
@@ -106,6 +108,7 @@ class Statistic(msgspec.Struct, frozen=True):
     axes: tuple[Axis, ...] = ()
     measure: Measure | None = None
     pooled: PooledMechanism | None = None
+    events: EventForm | None = None  # Defines the derived columns; see binding.py.
 
     @property
     def noise_cost(self) -> Cost:
@@ -152,8 +155,20 @@ _ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | M
 
 
 def get_columns(statistic: Statistic) -> set[str]:
-    """Return the names of all columns that the statistic reads."""
-    return {reference.column for reference in iterate_references(statistic)}
+    """Return the names of all stored columns that the statistic reads; see `EventForm.inputs`."""
+    names = {reference.column for reference in iterate_references(statistic)}
+    if statistic.events is None:
+        return names
+    return {name for name in names if not is_derived_column(name)}.union(statistic.events.inputs)
+
+
+def list_derived_columns(statistic: Statistic) -> list[str]:
+    names = {reference.column for reference in iterate_references(statistic)}
+    return sorted(filter(is_derived_column, names))
+
+
+def list_cases(statistic: Statistic) -> list[Predicate]:
+    return [case for axis in statistic.axes if isinstance(axis, CasesAxis) for case in axis.cases]
 
 
 def check_statistic(statistic: Statistic, schema: Schema) -> None:
@@ -195,10 +210,12 @@ def check_invariants(statistic: Statistic) -> None:
 
 def _check_axes(axes: tuple[Axis, ...]) -> None:
     columns = [axis.column for axis in axes if not isinstance(axis, CasesAxis)]
-    if any(isinstance(axis, CasesAxis) for axis in axes[:-1]):
-        raise InvalidRequest("`by` takes at most one cases axis, which sorts last")
+    if any(isinstance(axis, CasesAxis) for axis in axes[: len(columns)]):
+        raise InvalidRequest("cases axes must follow the other axes")
     for column, next_column in pairwise(columns):
         if column == next_column:
+            if is_derived_column(column):
+                raise InvalidRequest("two axes in `by` have the same defined value")
             raise InvalidRequest(f"column {quote_input(column)} appears twice in `by`")
     check_ascending(columns, "axis columns")
 

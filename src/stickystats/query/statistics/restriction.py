@@ -4,6 +4,8 @@ Once `sex` has gained a value, `sex <> 'male'` has another canonical form. On a 
 that, it still selects the same rows. The form under that snapshot's schema identifies the draw
 there, so the site returns the values that it has saved, and charges nothing more.
 
+An event form has no restriction, since an extension does not change it.
+
 Only lineages of `CURRENT_FORM_VERSION` have restrictions.
 """
 
@@ -17,11 +19,13 @@ from stickystats.query.canonical.normal_form import Normalizer
 from stickystats.query.canonical.predicate import CategorySet, Or, Predicate, iterate_leaves
 from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import TooLarge
+from stickystats.query.events.nodes import is_derived_column
+from stickystats.query.events.predicates import create_derived_schema
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.schema.model import Schema, decode_cached_schema
 from stickystats.query.statistics.codec import decode_statistic, encode_statistic
-from stickystats.query.statistics.model import CasesAxis, Statistic, get_columns
+from stickystats.query.statistics.model import CasesAxis, iterate_references, list_cases
 
 # Per request and schema. It is the higher limit, since a canonical form can exceed its source.
 MAX_RESTRICTION_STEPS = 6 * MAX_CANONICALIZATION_STEPS
@@ -32,8 +36,8 @@ class Restrictor:
     """Restricts the statistics of one request to `schema`, under one limit on the total work."""
 
     def __init__(self, schema: Schema, max_step_count: int = MAX_RESTRICTION_STEPS) -> None:
-        self._schema = schema
-        self._simplifier = Simplifier(schema, max_step_count)
+        self._schema = create_derived_schema(schema)
+        self._simplifier = Simplifier(self._schema, max_step_count)
         self._simplifier.raise_step_limit(max_step_count)
         self._normalizer = Normalizer(self._simplifier, CURRENT_FORM_VERSION)
         self._results: dict[tuple[Predicate, str | None], Predicate] = {}
@@ -49,11 +53,14 @@ class Restrictor:
         Raises `TooLarge` beyond `max_step_count`, so no id depends on that limit.
         """
         statistic = decode_statistic(definition)
+        names = {reference.column for reference in iterate_references(statistic)}
+        names = {name for name in names if not is_derived_column(name)}
         # A pooled identity includes the network snapshot, and a site refuses an unknown column.
-        if statistic.pooled or not all(map(self._schema.has_column, get_columns(statistic))):
+        if statistic.pooled or not all(map(self._schema.has_column, names)):
             return get_statistic_id(definition)
         measure = statistic.measure
-        where = self._restrict_predicate(statistic.where, measure.column if measure else None)
+        non_null_name = measure.column if measure and measure.column in names else None
+        where = self._restrict_predicate(statistic.where, non_null_name)
         axes = tuple(
             CasesAxis(tuple(map(self._restrict_predicate, axis.cases)))
             if isinstance(axis, CasesAxis)
@@ -115,11 +122,7 @@ def _get_extended_categories(older_schema: bytes, schema: bytes) -> frozenset[st
     return frozenset(column.name for column in columns if column.values != values.get(column.name))
 
 
-def _list_cases(statistic: Statistic) -> list[Predicate]:
-    return [case for axis in statistic.axes if isinstance(axis, CasesAxis) for case in axis.cases]
-
-
 def _get_tested_categories(definition: bytes) -> set[str]:
     statistic = decode_statistic(definition)
-    leaves = iterate_leaves(Or((statistic.where, *_list_cases(statistic))))
+    leaves = iterate_leaves(Or((statistic.where, *list_cases(statistic))))
     return {leaf.column for leaf in leaves if isinstance(leaf, CategorySet)}

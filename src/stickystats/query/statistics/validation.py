@@ -25,13 +25,13 @@ from stickystats.query.canonical.predicate import (
 from stickystats.query.canonical.predicate_codec import PredicateDecoder, encode_conjunction
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema.model import Schema
-from stickystats.query.statistics.codec import DEFINITION_VERSION, decode_statistic
+from stickystats.query.statistics.codec import DEFINITION_VERSION, decode_statistic, has_events
 from stickystats.query.statistics.model import (
-    CasesAxis,
     Statistic,
     check_references,
     check_statistic,
     get_columns,
+    list_cases,
 )
 from stickystats.query.statistics.work import (
     check_work_limit,
@@ -94,7 +94,10 @@ class _PartCache(dict[bytes, Value], Generic[Value]):
 
 
 class DefinitionValidator:
-    """Accepts exactly the definitions that `decode_statistic` and `check_statistic` accept."""
+    """Accepts exactly the definitions that `decode_statistic` and `check_statistic` accept.
+
+    A definition with events is only decoded. `bind_statistics` checks its schema and its work.
+    """
 
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
@@ -125,6 +128,10 @@ class DefinitionValidator:
         self, definition: bytes, large_filters: _LargeFilters | None = None
     ) -> ValidStatistic:
         """The definitions of one release share `large_filters`. Raises InvalidRequest."""
+        if has_events(definition):
+            statistic = decode_statistic(definition)
+            columns = frozenset(get_columns(statistic))
+            return ValidStatistic(statistic, columns, statistic.cell_count, 0, 0)
         if len(definition) <= limits.MAX_DEFINITION_BYTES:
             try:
                 return self._validate_parts(
@@ -185,8 +192,7 @@ class DefinitionValidator:
             where = self._validate_term(encoded, depth=1)
             large_filters[encoded] = (where, count_nodes([where.predicate]))
         where, node_count = large_filters[encoded]
-        cases = [case for axis in shape.axes if isinstance(axis, CasesAxis) for case in axis.cases]
-        if node_count + count_nodes(cases) > limits.MAX_PREDICATE_NODES:
+        if node_count + count_nodes(list_cases(shape)) > limits.MAX_PREDICATE_NODES:
             raise ValueError("the filter and the cases have too many conditions")
         return where
 

@@ -9,7 +9,7 @@ from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import DEFAULT_SYSTEMS
 from stickystats.query.schema.model import Column
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
-from stickystats.query.statistics.model import CasesAxis, Statistic
+from stickystats.query.statistics.model import Statistic, list_cases
 
 
 class StatisticWarning(msgspec.Struct, frozen=True):
@@ -18,7 +18,7 @@ class StatisticWarning(msgspec.Struct, frozen=True):
 
 
 def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[StatisticWarning]:
-    cases = [case for axis in statistic.axes if isinstance(axis, CasesAxis) for case in axis.cases]
+    cases = list_cases(statistic)
     conditions = {"the filter": statistic.where}
     conditions |= {f"case {number}": case for number, case in enumerate(cases, 1)}
     name = next((name for name, item in conditions.items() if item == FALSE), None)

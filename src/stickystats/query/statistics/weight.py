@@ -5,6 +5,8 @@ The rule reads only the request, so scheduling reveals nothing about a site's re
 
 from collections.abc import Sequence
 
+from stickystats.query.statistics.codec import has_events
+
 MAX_LIGHT_STATISTICS = 8
 MAX_LIGHT_VALUES = 1024
 MAX_LIGHT_DEFINITION_BYTES = 8192
@@ -17,5 +19,6 @@ def is_heavy_release(definitions: Sequence[bytes], value_count: int) -> bool:
         len(definitions) > MAX_LIGHT_STATISTICS
         or value_count > MAX_LIGHT_VALUES
         or sum(map(len, definitions)) > MAX_LIGHT_DEFINITION_BYTES
-        or _CASES_AXIS in b"".join(definitions)
+        or _CASES_AXIS in (text := b"".join(definitions))
+        or has_events(text)
     )

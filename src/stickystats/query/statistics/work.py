@@ -84,8 +84,9 @@ def check_work_limit(work: int) -> None:
 def get_aggregation_work(statistic: Statistic, schema: Schema) -> int:
     """Return the work of `statistic` apart from its `where`."""
     work = choose_aggregation_method(statistic, schema).work
-    if statistic.axes and isinstance(axis := statistic.axes[-1], CasesAxis):
-        work += get_filter_work(Or(axis.cases), schema)
+    for axis in statistic.axes:
+        if isinstance(axis, CasesAxis):
+            work += get_filter_work(Or(axis.cases), schema)
     return work
 
 

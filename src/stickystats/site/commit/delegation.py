@@ -140,7 +140,7 @@ class Drafter:
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         call, index = self._jobs.pop(job)
-        if not isinstance(values, str):
+        if isinstance(values, list):
             call.drafts[index] = (job.add_values(values), job.fingerprint)
         call.job_count -= 1
         self._send_if_complete(call)

@@ -6,21 +6,27 @@ from typing import Literal
 from msgspec.structs import replace
 
 from stickystats.protocol.masks import Masker
+from stickystats.protocol.messages import Refusal
 from stickystats.protocol.packing import (
     MAX_ROW_COUNT,
     MIN_PACKED_VALUES,
     get_packed_size,
     pack_values,
 )
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.events.vocabulary import VocabularySource, VocabularyUnavailable
 from stickystats.query.identity import get_statistic_id
 from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.binding import BoundRelease, bind_statistics
 from stickystats.query.statistics.model import Statistic
+from stickystats.site.commit.requests import create_refusal
 from stickystats.site.state.commands import PrepareAttempt
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
 # not scan; "store_lost" if no replica has one; "drifted" if the source files changed;
-# "undotted" if a filter would miss the ICD codes of a store from before version 0.6.0.
-DrawValues = list[bytes] | Literal["retry", "store_lost", "drifted", "undotted"]
+# "undotted" if a filter would miss the ICD codes of a store from before version 0.6.0; or the
+# refusal of an event form that does not fit the snapshot's schema or the vocabulary.
+DrawValues = list[bytes] | Refusal | Literal["retry", "store_lost", "drifted", "undotted"]
 
 
 @dataclass(slots=True, eq=False)
@@ -39,11 +45,27 @@ class DrawJob:
     masker: Masker | None = None  # Required if `statistics` are pooled.
     is_delegated: bool = False  # It runs on a follower, for the leader.
     unpaid_statistics: tuple[Statistic, ...] = ()  # Those of `statistics` that add a charge.
+    vocabulary: str | None = None  # The digest of the one that expands the code sets.
+
+    @property
+    def has_events(self) -> bool:
+        return any(statistic.events for statistic in self.statistics)
 
     @property
     def needs_source_check(self) -> bool:
         """A vote that a rollback lost had its check before it was first logged."""
         return not self.is_delegated and not self.entry.signed_attempt
+
+    def bind_events(
+        self, get_vocabulary: VocabularySource
+    ) -> BoundRelease | Refusal | Literal["retry"]:
+        """Complete the validation of `statistics`, which is too slow for the event loop."""
+        try:
+            return bind_statistics(self.statistics, self.schema, get_vocabulary(self.vocabulary))
+        except InvalidRequest as error:
+            return create_refusal(error)
+        except VocabularyUnavailable:
+            return "retry"
 
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""

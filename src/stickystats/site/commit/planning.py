@@ -6,7 +6,7 @@ from stickystats.consensus.interface import Group
 from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
 from stickystats.site.commit.checks import CheckRunner, ValidationPostponed
 from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.requests import RequestValidator, get_validator
+from stickystats.site.commit.requests import RequestValidator, get_validator, select_vocabulary
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.ledger import are_draws_charged
@@ -162,4 +162,7 @@ class PreparePlanner:
             if not entry.signed_attempt
             and ((record := saved[draw_id][1]) is None or record.state == "refunded")
         )
-        return DrawJob(entry, fingerprint, *draws, schema, masker, unpaid_statistics=unpaid)
+        job = DrawJob(entry, fingerprint, *draws, schema, masker, unpaid_statistics=unpaid)
+        if job.has_events:
+            job.vocabulary = select_vocabulary(dataset, call, request)
+        return job

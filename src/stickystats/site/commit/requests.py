@@ -24,7 +24,7 @@ from stickystats.query.identity import (
     get_release_id,
     get_statistic_id,
 )
-from stickystats.query.schema.model import decode_schema
+from stickystats.query.schema.model import decode_cached_schema, decode_schema
 from stickystats.query.statistics.model import Statistic
 from stickystats.query.statistics.pooled import check_mechanisms
 from stickystats.query.statistics.validation import DefinitionValidator, ValidStatistic
@@ -84,8 +84,7 @@ class RequestValidator:
                 columns = tuple(sorted(result.columns))
                 draws.append(RequestedDraw(draw_id, definition, charge, columns))
         except (InvalidRequest, *DECODE_ERRORS) as error:
-            refusal = Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
-            return PrepareAttempt(*header, *requester, refusal=refusal), []
+            return PrepareAttempt(*header, *requester, refusal=create_refusal(error)), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
         is_clock_behind = call.time_ms - time_ms > MAX_CLOCK_SKEW_MS
         day = call.time_ms // MILLISECONDS_PER_DAY if is_clock_behind else 0
@@ -129,6 +128,23 @@ class RequestValidator:
             get_network_snapshot_id(network.roster_id, roster.lineage, network.snapshots),
             network.snapshots[names.index(self._site_name)],
         )
+
+
+def create_refusal(error: BaseException) -> Refusal:
+    return Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
+
+
+def select_vocabulary(dataset: Dataset, call: Prepare, request: ReleaseRequest) -> str | None:
+    """Return the digest that the request's schema version pins, if the steward has approved it.
+
+    Otherwise the latest approved one serves: it gives each code set the same digest, or a refusal.
+    """
+    schemas = (
+        schema
+        for schema in reversed(dataset.schemas)
+        if call.schema_versions.get(get_schema_digest(schema)) == request.schema_version
+    )
+    return decode_cached_schema(next(schemas, dataset.schemas[-1])).vocabulary
 
 
 def get_validator(dataset: Dataset, snapshot: str) -> DefinitionValidator:

@@ -249,6 +249,9 @@ class Responder:
             return replace(entry, refusal=DRIFT_REFUSAL)
         if values == "undotted":
             return replace(entry, refusal=UNDOTTED_CODES_REFUSAL)
+        if isinstance(values, messages.Refusal):
+            # A release that this site once accepted waits, since other sites may have paid.
+            return None if entry.signed_attempt else replace(entry, refusal=values)
         if isinstance(values, str):
             return None
         return job.add_values(values)

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 
+import msgspec
 import zstandard
 from msgspec.structs import replace
 
@@ -37,6 +38,7 @@ from stickystats.coordinator.state.drops.redirects import (
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.statistics.description import AXIS_INDEXES_HEADER
 
 MAX_SCHEMA_RETRIES = 3
 SUPERSESSION_TIMEOUT_S = 5.0
@@ -95,6 +97,9 @@ class ReleaseHandlers:
         ):
             archive = self._backend.machine.archive
             release_id = follow_source(archive, release_id, request.source_digest)
+        if (parsed := request.parsed_body) and any(orders := parsed.canonical.axis_indexes):
+            header = {AXIS_INDEXES_HEADER: msgspec.json.encode(orders).decode()}
+            result.headers = {**result.headers, **header}
         return result
 
     async def get_release(self, request: ApiRequest) -> ApiResponse:

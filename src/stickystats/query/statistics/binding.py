@@ -1,0 +1,110 @@
+"""Checks the derived columns of a release against a schema, and prepares them for a scan.
+
+Each site runs this before it scans, and the coordinator before it admits. It can take seconds and
+reads the vocabulary, so no event loop runs it. Its errors do not depend on any row.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stickystats.query.canonical.predicate_codec import NOT_CANONICAL
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.events import operations as ops
+from stickystats.query.events.codec import decode_form
+from stickystats.query.events.expansion import SetExpression
+from stickystats.query.events.form import EventForm, build_event_form
+from stickystats.query.events.graph import Graph
+from stickystats.query.events.nodes import Node, is_derived_column
+from stickystats.query.events.value_types import require_type
+from stickystats.query.events.vocabulary import Vocabulary
+from stickystats.query.events.work import check_event_work
+from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.model import (
+    Axis,
+    CasesAxis,
+    EdgesAxis,
+    Statistic,
+    ValuesAxis,
+    check_statistic,
+    list_derived_columns,
+)
+from stickystats.query.statistics.work import check_scan_work
+
+
+class BoundRelease(NamedTuple):
+    """`statistics` have no `events`. `schema` has their derived columns, which are all scalar."""
+
+    statistics: list[Statistic]
+    schema: Schema
+    nodes: dict[str, Node]  # By derived column.
+
+
+def bind_statistics(
+    statistics: Sequence[Statistic], schema: Schema, vocabulary: Vocabulary | None
+) -> BoundRelease:
+    """`statistics` may be untrusted. Raises InvalidRequest or VocabularyUnavailable."""
+    binder = _Binder(Graph(schema, vocabulary))
+    bound = list(map(binder.bind_statistic, statistics))
+    nodes = {name: binder.nodes[name] for item in bound for name in list_derived_columns(item)}
+    check_event_work(nodes.values(), schema)
+    axis_names = {
+        axis.column for item in bound for axis in item.axes if not isinstance(axis, CasesAxis)
+    }
+    columns = [
+        replace(node.value_type, name=name, nullable=node.value_type.nullable or name in axis_names)
+        for name, node in nodes.items()
+    ]
+    extended_schema = replace(schema, columns=(*schema.columns, *columns))
+    for statistic in bound:
+        check_statistic(statistic, extended_schema)
+    check_scan_work(bound, extended_schema)
+    return BoundRelease(bound, extended_schema, nodes)
+
+
+class _Binder:
+    def __init__(self, graph: Graph) -> None:
+        self.nodes: dict[str, Node] = {}
+        self._graph = graph
+        self._output_names: dict[EventForm | None, list[str]] = {None: []}
+
+    def bind_statistic(self, statistic: Statistic) -> Statistic:
+        if (form := statistic.events) and form not in self._output_names:
+            outputs = decode_form(form.graph, self._graph)
+            if build_event_form(outputs, self._graph) != form:
+                raise InvalidRequest(NOT_CANONICAL)
+            self._output_names[form] = [node.column_name for node in outputs]
+            self.nodes.update(zip(self._output_names[form], outputs, strict=True))
+        if list_derived_columns(statistic) != self._output_names[form]:
+            raise InvalidRequest("the definition's derived columns differ from its graph's outputs")
+        return replace(statistic, axes=tuple(map(self._bind_axis, statistic.axes)), events=None)
+
+    def _bind_axis(self, axis: Axis) -> Axis:
+        """Replace an axis whose cells are not its column's units by one on the cell's index."""
+        if not isinstance(axis, ValuesAxis) or not is_derived_column(axis.column):
+            return axis
+        node, add_node = self.nodes[axis.column], self._graph.add_node
+        column = require_type(node, axis.type)
+        if axis.type == "boolean" or axis.values == column.values:
+            return axis
+        # The last test matches the values that are not listed, which the edges then exclude.
+        tests = [self._build_value_test(node, value) for value in (*axis.values, None)]
+        candidates = [
+            add_node(ops.If(), test, add_node(ops.Scalar("number", index)))
+            for index, test in enumerate(tests)
+        ]
+        cell_index = add_node(ops.Least(), *candidates)
+        self.nodes[cell_index.column_name] = cell_index
+        edges = tuple(range(len(tests)))
+        return EdgesAxis(cell_index.column_name, "integer", 0, edges, axis.has_null_cell)
+
+    def _build_value_test(self, node: Node, value: str | None) -> Node:
+        """Return the condition that `node` is `value`, or for None that it is not null."""
+        values = () if value is None else (value,)
+        if node.value_type.type == "category":
+            return self._graph.add_node(ops.InValues(values, negated=not values), node)
+        expression = SetExpression(values, prefixes=() if values else ("",))
+        digest = self._graph.expander.expand_set(None, expression).digest
+        code_set = self._graph.add_node(ops.CodeSet(expression, digest))
+        return self._graph.add_node(ops.HasCode(), node, code_set)
