@@ -35,6 +35,9 @@ class DatasetSite(msgspec.Struct, frozen=True):
     budget: Budget
     approximate: ApproximateBudget | None = None
     policy: dict[str, Any] | None = None
+    state: str | None = None  # "serving", or why the site answers no new request.
+    version: str | None = None
+    as_of: str | None = None
 
 
 class DefaultQuota(msgspec.Struct, frozen=True):

@@ -360,6 +360,12 @@ class SiteEvent(Message, frozen=True):
     datasets: dict[Name, DatasetView]
 
 
+# Why a site makes no new draw of a dataset, where the coordinator's ledger cannot show it.
+BlockReason = Literal[
+    "restoring", "data_drift", "source_unavailable", "store_missing", "budget_exhausted"
+]
+
+
 class Status(Message, frozen=True, tag=2):
     """Sent periodically by a site's leader to every coordinator replica."""
 
@@ -384,6 +390,7 @@ class Status(Message, frozen=True, tag=2):
     commit_proofs: dict[Number, Decision] | None = None
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
     package_version: Name = ""  # Of the site's leader. For display only.
+    blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
 
 
 # With "recovery", the cursor is the id of a request for a repair, which the query polls.

@@ -1,4 +1,4 @@
-"""The directory in which `backup create` holds a copy of a replica's database."""
+"""What `backup create` keeps in a replica's directory: a copy of the database, and its time."""
 
 import asyncio
 import shutil
@@ -6,9 +6,22 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from stickystats.runtime.files import lock_directory
+from stickystats.runtime.files import lock_directory, write_private_file
 
 BACKUP_DIRECTORY_NAME = ".backup"
+LAST_BACKUP_NAME = "last-backup.v1"
+
+
+def write_backup_time(config_path: Path, time_s: float) -> None:
+    write_private_file(config_path.with_name(LAST_BACKUP_NAME), b"%d" % time_s)
+
+
+def read_backup_time_s(config_path: Path) -> int:
+    """Return the Unix time of the latest backup from this replica, or 0."""
+    try:
+        return int(config_path.with_name(LAST_BACKUP_NAME).read_bytes())
+    except (OSError, ValueError):
+        return 0
 
 
 @contextmanager

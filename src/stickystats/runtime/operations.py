@@ -17,7 +17,7 @@ import msgspec
 
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.times import format_date
-from stickystats.runtime.backup_directory import delete_abandoned_backup
+from stickystats.runtime.backup_directory import delete_abandoned_backup, read_backup_time_s
 from stickystats.runtime.commitments import CommitmentServer
 from stickystats.runtime.config import NodeConfig, load_node_config, write_config
 from stickystats.runtime.host import Host
@@ -164,6 +164,7 @@ class OperationsServer:
             Sample("elections_total", status["election_count"]),
             Sample("state_transfers_total", status["state_transfer_count"]),
             Sample("start_time_seconds", self._start_time_s),
+            Sample("last_backup_time_seconds", read_backup_time_s(self._lifecycle.config_path)),
             Sample("problems", len(self._list_problems())),
             Sample("peer_connections", len(self._transport.get_connected_peers())),
             *(

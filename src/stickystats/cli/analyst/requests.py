@@ -222,7 +222,16 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
             for name, fields in dataset.schema["columns"].items()
         ]
         print(format_value(f"columns: {', '.join(columns)}"))
-        header = ["site", "snapshot", "unit", "total", "charged", "reserved", "as (epsilon, delta)"]
+        header = [
+            "site",
+            "snapshot",
+            "unit",
+            "total",
+            "charged",
+            "reserved",
+            "as (epsilon, delta)",
+            "state",
+        ]
         print_table(header, map(_describe_site, dataset.sites), text_count=3)
         print()
 
@@ -236,4 +245,4 @@ def _describe_site(site: DatasetSite) -> list[Value]:
             f"{approximate.charged_epsilon:.3g} of {approximate.total_epsilon:.3g}, "
             f"{approximate.delta:g}"
         )
-    return [site.name, site.snapshot, budget.unit, *amounts, guarantee]
+    return [site.name, site.snapshot, budget.unit, *amounts, guarantee, site.state]

@@ -150,6 +150,11 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
     if leaderless := [group for group in groups if group not in led_groups]:
         print(f"No leader: {', '.join(leaderless)}")
     _print_problems(statuses, led_groups)
+    for status in statuses:
+        for dataset, states in status.details.get("site_states", {}).items():
+            for state in sorted(set(states.values()) - {"serving"}):
+                sites = ", ".join(site for site in states if states[site] == state)
+                print(escape_controls(f"Not serving {dataset} ({state}): {sites}"))
 
 
 def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:

@@ -228,10 +228,16 @@ def _print_dataset(dataset: DatasetOverview) -> None:
     if dataset.proposed_roster is not None:
         print(f"Proposed roster: version {dataset.roster_version + 1}, {dataset.proposed_roster}")
     rows = [
-        [site.name, site.membership, site.snapshot, ", ".join(site.pending_steps) or None]
+        [
+            site.name,
+            site.membership,
+            site.snapshot,
+            ", ".join(site.pending_steps) or None,
+            site.state,
+        ]
         for site in dataset.sites
     ]
-    print_table(["site", "membership", "snapshot", "has yet to"], rows, text_count=4)
+    print_table(["site", "membership", "snapshot", "has yet to", "state"], rows, text_count=5)
     if dataset.holding_releases:
         _print_holding_releases(dataset)
         print("They finish once their sites are up. `network roster --abandon` ends them instead.")

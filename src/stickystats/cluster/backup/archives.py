@@ -61,7 +61,7 @@ from stickystats.filesystem.presence import is_present
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.state_format import decode_state
-from stickystats.runtime.backup_directory import lock_backup_directory
+from stickystats.runtime.backup_directory import lock_backup_directory, write_backup_time
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
@@ -146,6 +146,8 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             ) from error
         except (ValueError, UnsupportedFormat, NoiseKeyMismatch, OutdatedKeys) as error:
             raise ClusterError(f"{error}. No backup was written") from error
+    with suppress(OSError):  # The backup is complete. Without its time, an alert fires.
+        write_backup_time(source.config_path, description.time.timestamp())
     return description
 
 

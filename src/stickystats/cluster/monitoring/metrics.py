@@ -13,9 +13,9 @@ import msgspec
 from prometheus_client import CollectorRegistry, Metric, generate_latest, make_wsgi_app
 from prometheus_client.registry import Collector
 
-from stickystats.cluster.monitoring.status import Node, StatusClient, list_members
+from stickystats.cluster.monitoring.status import Node, StatusClient, get_member_pid, list_members
 from stickystats.cluster.monitoring.wsgi_server import ServerCredentials, start_server
-from stickystats.runtime.config import is_loopback, parse_address
+from stickystats.runtime.config import GroupConfig, is_loopback, parse_address
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.operations import Sample
 
@@ -33,6 +33,7 @@ GAUGES = {
     "commit_index": "The last log entry known to be committed.",
     "applied_index": "The last log entry applied.",
     "start_time_seconds": "When the replica started, as Unix time.",
+    "last_backup_time_seconds": "When `backup create` last used this replica, as Unix time, or 0.",
     "problems": "The problems that `cluster status` lists for the replica.",
     "peer_connections": "Connections between this replica and replicas of other groups.",
     "certificate_expiry_time_seconds": "When a certificate in use expires, as Unix time.",
@@ -48,6 +49,7 @@ GAUGES = {
     "catalogue_entries": "Saved releases, and charges recorded without a release.",
     "site_protocol_version": "The protocol version that the site last reported.",
     "site_is_up": "Whether the coordinator's leader hears from a serving leader of the site.",
+    "site_state": "Always 1. `state` is `serving`, or why the site answers no new request.",
     "site_commit_round_trip_seconds": "The smoothed round trip of a commit call to the site.",
 }
 COUNTERS = {
@@ -98,7 +100,11 @@ def start_exporter(
             f"{host} is not loopback; set --certificate, --key and --client-authority, "
             "so that only your Prometheus server can read the metrics"
         )
-    return start_server(make_wsgi_app(_create_registry(directory)), host, port, credentials)
+    application = make_wsgi_app(_create_registry(directory))
+    try:
+        return start_server(application, host, port, credentials)
+    except OSError as error:
+        raise ValueError(f"cannot listen on {address}: {error.strerror}") from error
 
 
 def _create_registry(directory: Path) -> CollectorRegistry:
@@ -106,6 +112,19 @@ def _create_registry(directory: Path) -> CollectorRegistry:
     registry = CollectorRegistry()
     registry.register(ReplicaCollector(directory))
     return registry
+
+
+def _list_replica_credentials(nodes: Sequence[Node]) -> list[GroupConfig]:
+    """Return, per group, a local replica's certificate, so that `admin.key` is not needed.
+
+    A running replica's is preferred: an unused copy of a directory may have a revoked one.
+    """
+    local_nodes = [node for node in nodes if os.path.exists(node.config_path)]
+    local_nodes.sort(key=lambda node: get_member_pid(node) is not None)
+    return [
+        GroupConfig(**{name: getattr(config, name) for name in GroupConfig.__struct_fields__})
+        for config in {node.config.group: node.config for node in local_nodes}.values()
+    ]
 
 
 async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
@@ -118,6 +137,6 @@ async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
         # Unlike `is_present`, this does not fail the scrape if one replica's disk has failed.
         return [Sample("up", 1), *(samples if os.path.exists(node.config_path) else ())]
 
-    async with StatusClient() as client:
+    async with StatusClient(_list_replica_credentials(nodes)) as client:
         client.prepare_clients(nodes)
         return await asyncio.gather(*map(fetch_replica_samples, nodes))

@@ -18,6 +18,7 @@ from stickystats.runtime.config import (
     GROUP_CONFIG_NAME,
     NODE_CONFIG_NAME,
     ConfigError,
+    GroupConfig,
     NodeConfig,
     format_address,
     load_group_config,
@@ -250,9 +251,10 @@ def _add_pending_stores(status: NodeStatus, leader: NodeStatus) -> NodeStatus:
 
 
 class StatusClient:
-    """Keeps its connections between polls."""
+    """Keeps its connections between polls. `configs` replace the `group.toml` of their groups."""
 
-    def __init__(self) -> None:
+    def __init__(self, configs: Sequence[GroupConfig] = ()) -> None:
+        self._configs = {config.group: config for config in configs}
         self._clients: dict[str, GroupClient] = {}
 
     async def __aenter__(self) -> Self:
@@ -299,7 +301,8 @@ class StatusClient:
     def _get_client(self, node: Node) -> GroupClient:
         group = node.config.group
         if group not in self._clients:
-            self._clients[group] = GroupClient(load_group_config(node.config_path.parents[1]))
+            config = self._configs.get(group) or load_group_config(node.config_path.parents[1])
+            self._clients[group] = GroupClient(config)
         return self._clients[group]
 
     async def call(

@@ -15,7 +15,19 @@ import {
 import { formatCount, formatId, formatRounded, formatTime } from "./ui/format.js";
 import { createTable } from "./ui/tables.js";
 
-const PATHS = ["/v1/me", "/v1/datasets", "/v1/sites", "/v1/pending"];
+const PATHS = ["/v1/me", "/v1/datasets", "/v1/pending"];
+const SITE_STATES = {
+  serving: ["Up"],
+  unreachable: ["Down"],
+  incompatible_version: ["Incompatible version", "It or the coordinator must upgrade."],
+  restoring: ["Restoring", "Its steward has yet to finish a restore."],
+  unpublished: ["No snapshot", "Its steward has yet to publish."],
+  paused: ["Paused", "Its steward has paused releases."],
+  data_drift: ["Data drift", "Its source files changed, so it refuses new releases."],
+  source_unavailable: ["Source unavailable", "Releases wait until it can read its source files."],
+  store_missing: ["Store missing", "Its steward must publish the snapshot again."],
+  budget_exhausted: ["Budget spent", "It answers only statistics that it has already released."],
+};
 
 function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
   const limits = [
@@ -30,20 +42,18 @@ function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
   return limits.filter(Boolean).join("; ") || "–";
 }
 
-function renderHealth({ name, is_drifted: isDrifted }, upSites) {
-  if (!upSites.has(name)) return createBadge("Down", "bad");
-  if (!isDrifted) return createBadge("Up", "good");
-  const hint = createHint("Its source files changed, so it refuses new releases.");
-  return [createBadge("Data drift", "bad"), hint];
+function renderHealth({ state }) {
+  const [label, hint] = SITE_STATES[state] ?? [state];
+  return [createBadge(label, state === "serving" ? "good" : "bad"), hint && createHint(hint)];
 }
 
-function renderSites({ unit, sites }, upSites) {
+function renderSites({ unit, sites }) {
   const { approximate } = sites[0];
   const describeEpsilon = ({ charged_epsilon, total_epsilon }) =>
     `${formatRounded(charged_epsilon)} spent of ${formatRounded(total_epsilon)}`;
   const rows = sites.map((site) => [
     site.name,
-    renderHealth(site, upSites),
+    renderHealth(site),
     site.snapshot ?? "not published",
     site.as_of ?? "–",
     renderAccount(site.budget),
@@ -55,11 +65,11 @@ function renderSites({ unit, sites }, upSites) {
   return createTable([...titles, "Policy"], rows);
 }
 
-function renderDataset(dataset, quota, upSites) {
+function renderDataset(dataset, quota) {
   const { name, unit, sites, unavailable_reason: reason } = dataset;
   const notice = reason && createElement("p.notice.warning", {}, formatSentence(reason));
   if (!sites.length) return createCard(name, notice);
-  const upCount = sites.filter((site) => upSites.has(site.name)).length;
+  const upCount = sites.filter((site) => site.state === "serving").length;
   const quotaTitle = createElement("strong", {}, `Your quota (${unit})`);
   return createCard(
     name,
@@ -68,7 +78,7 @@ function renderDataset(dataset, quota, upSites) {
       `${upCount} of ${formatCount(sites.length, "site")} up. A new release needs all of them.`,
     ),
     quota && createElement("p.row.quota", {}, quotaTitle, renderAccount(quota)),
-    renderSites(dataset, upSites),
+    renderSites(dataset),
   );
 }
 
@@ -95,8 +105,7 @@ function renderPending({ count, releases }) {
 }
 
 export async function showNetwork(container, { signal }) {
-  await watchResources(PATHS, signal, (caller, { datasets }, { sites }, pending) => {
-    const upSites = new Set(sites.filter((site) => site.is_up).map(({ name }) => name));
+  await watchResources(PATHS, signal, (caller, { datasets }, pending) => {
     const expiry = caller.token_expires_at;
     const subtitle = [
       "Budgets, quotas and site health.",
@@ -105,7 +114,7 @@ export async function showNetwork(container, { signal }) {
     refreshChildren(
       container,
       createHeading("Network", subtitle),
-      datasets.map((dataset) => renderDataset(dataset, caller.quota[dataset.name], upSites)),
+      datasets.map((dataset) => renderDataset(dataset, caller.quota[dataset.name])),
       renderPending(pending),
     );
   });

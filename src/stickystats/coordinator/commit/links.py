@@ -9,6 +9,7 @@ from stickystats.consensus.interface import Peer
 from stickystats.protocol.messages import (
     MAX_COPIED_BYTES,
     Acknowledgement,
+    BlockReason,
     Call,
     LogPosition,
     Position,
@@ -64,6 +65,8 @@ class Link:
     package_version: str | None = None
     protocol_version: int = BASE_PROTOCOL_VERSION  # Messages to the site must be valid in it.
     drifted_datasets: tuple[str, ...] = ()
+    blocked_datasets: dict[str, BlockReason] = field(default_factory=dict)
+    version_mismatch_ms: float = -math.inf  # When a replica's protocol versions were last refused.
     round_trip_ms: float = 0.0  # Smoothed, of small commits: they include a sync but no scan.
     min_round_trip_ms: float = math.inf
     log_credit_bytes: float = MAX_LOG_CREDIT_BYTES
@@ -74,11 +77,10 @@ class Link:
 
     def is_up(self, now_ms: float) -> bool:
         """A site that is electing a leader is up: its other replicas keep calls for the winner."""
-        return (
-            bool(self.replicas)
-            and self.is_serving
-            and now_ms - self.last_status_ms < SILENCE_TIMEOUT_MS
-        )
+        return self.is_serving and self.is_reachable(now_ms)
+
+    def is_reachable(self, now_ms: float) -> bool:
+        return bool(self.replicas) and now_ms - self.last_status_ms < SILENCE_TIMEOUT_MS
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         if is_connected:
@@ -116,7 +118,10 @@ class Link:
         self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
         self.event_number, self.schema_range = status.event_number, status.schema_range
         self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
-        self.package_version = status.package_version
+        self.package_version, self.blocked_datasets = (
+            status.package_version,
+            status.blocked_datasets,
+        )
         self.protocol_version = status.protocol_version
         self.fence_id = status.log_position.fence_id if status.log_position else b""
         self.replicas[peer] = None

@@ -9,6 +9,7 @@ from math import inf
 from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
+from stickystats.coordinator.commit.site_states import get_roster_states
 from stickystats.coordinator.recovery.cold_start import list_awaited_sites
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
@@ -39,6 +40,15 @@ class CoordinatorHealth:
             self._response_counts[route, status] += 1
             self._bucket_counts[route, bisect_left(DURATION_BOUNDS_S, duration_s)] += 1
             self._durations_s[route] = self._durations_s.get(route, 0.0) + duration_s
+
+    def record_version_mismatch(self, site: str) -> None:
+        self._host.application.get_link(site).version_mismatch_ms = get_monotonic_ms()
+
+    def get_details(self) -> dict[str, object]:
+        """Return, at the leader, each site's state by dataset."""
+        if (coordinator := self._host.application).driver is None:
+            return {}
+        return {"site_states": get_roster_states(coordinator, get_monotonic_ms())}
 
     def list_problems(self) -> Iterator[str]:
         coordinator = self._host.application
@@ -124,6 +134,13 @@ class CoordinatorHealth:
             yield Sample("site_is_up", link.is_up(get_monotonic_ms()), labels)
             # Of commits only. A prepare includes a scan, whose duration depends on the records.
             yield Sample("site_commit_round_trip_seconds", link.round_trip_ms / 1000, labels)
+        for name, site_states in get_roster_states(coordinator, get_monotonic_ms()).items():
+            for site, site_state in site_states.items():
+                labels = {"dataset": name, "site": site}
+                yield Sample("site_state", 1, labels | {"state": site_state})
+                yield Sample(
+                    "is_drifted", name in coordinator.get_link(site).drifted_datasets, labels
+                )
         for name, dataset in state.datasets.items():
             for site, account in dataset.accounts.items():
                 total = dataset.totals[site]

@@ -4,6 +4,7 @@ import msgspec
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.commit.site_states import get_site_state
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.registry.overview import DESCRIBE_METHOD, describe_network
@@ -72,7 +73,14 @@ class MembershipServer:
             raise NotLeader(problem.detail) from None
         self._backend.host.wake()
         coordinator = self._backend.host.application
-        return encode(describe_network(coordinator.machine, coordinator.is_site_up))
+        overview, now_ms = (
+            describe_network(coordinator.machine, coordinator.is_site_up),
+            get_monotonic_ms(),
+        )
+        for dataset in overview.datasets:
+            for site in dataset.sites:
+                site.state = get_site_state(coordinator, site.name, dataset.name, now_ms)
+        return encode(overview)
 
     async def _repair_history(self, payload: bytes) -> bytes:
         host, request_id = self._backend.host, msgspec.msgpack.decode(payload, type=int)

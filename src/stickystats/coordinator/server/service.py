@@ -78,8 +78,9 @@ class CoordinatorService:
         self._host.comparison.view = create_logical_view(lambda: self._host.application.machine)
         self._health = CoordinatorHealth(self._host, self._assembler)
         self._operations = OperationsServer(
-            config, self._host, self._transport, self._health, lifecycle
+            config, self._host, self._transport, self._health, lifecycle, self._health.get_details
         )
+        self._transport.on_version_mismatch = self._health.record_version_mismatch
         self._backend = Backend(config.name, self._host)
         self._membership = MembershipServer(self._backend, self._transport)
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)

@@ -87,6 +87,7 @@ class Connection(FrameReceiver):
         self.certificate = b""  # The remote leaf, in DER.
         self.on_established: Callable[[], None] | None = None
         self.on_close: Callable[[], None] | None = None
+        self.on_version_mismatch: Callable[[Connection], None] = lambda connection: None
         self.close_reason = "the remote end closed the connection"
         self.is_established = False
         self._loop = asyncio.get_running_loop()
@@ -187,14 +188,15 @@ class Connection(FrameReceiver):
             hello = msgspec.msgpack.decode(frame, type=Hello)
             if hello.error is not None:
                 raise HandshakeError(f"refused by the remote end: {hello.error}")
+            if not self._is_dialer:
+                self.channel = hello.channel
             if hello.version < MIN_PROTOCOL_VERSION or hello.min_version > MAX_PROTOCOL_VERSION:
+                self.on_version_mismatch(self)
                 raise HandshakeError(
                     f"protocol versions {hello.min_version or hello.version} to {hello.version} "
                     f"do not overlap {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade "
                     "stickystats at the end with the earlier versions"
                 )
-            if not self._is_dialer:
-                self.channel = hello.channel
             self._authorize(self)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, HandshakeError) as error:
             if not self._is_dialer:

@@ -12,6 +12,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from functools import cached_property, partial
 from typing import Protocol
 
@@ -98,6 +99,7 @@ class Transport:
         # Called when part of a large message has arrived from a replica of any group.
         self.on_partial_input: Callable[[Peer, int], None] = lambda peer, size_bytes: None
         self.on_sites: Callable[[Collection[str]], None] = lambda names: None
+        self.on_version_mismatch: Callable[[str], None] = lambda site: None
         self.join_server: JoinServer | None = None  # Set by a coordinator.
         self._group_context = self._create_context(is_server=False)
         self.trust = TrustStore(config, lambda pem: self._get_site_port().trust_authority(pem))
@@ -108,9 +110,7 @@ class Transport:
         self._restore_connections: set[Connection] = set()
         self._trusted_since_s: dict[str, float] = {}  # By site.
         self._site_port = (
-            SitePort(config, partial(self._create_inbound_connection, self._accept_site))
-            if config.site_address
-            else None
+            SitePort(config, self._create_site_connection) if config.site_address else None
         )
         self._rpc_server = RpcServer(self.report_failure)
         self.register_method("connections", self._report_connections)
@@ -339,6 +339,17 @@ class Transport:
 
     def _create_inbound_connection(self, authorize: Callable[[Connection], None]) -> Connection:
         return Connection(partial(self._authorize_inbound, authorize))
+
+    def _create_site_connection(self) -> Connection:
+        connection = self._create_inbound_connection(self._accept_site)
+        connection.on_version_mismatch = self._report_version_mismatch
+        return connection
+
+    def _report_version_mismatch(self, connection: Connection) -> None:
+        with suppress(HandshakeError):
+            self._check_revocation(connection)
+            self.trust.check_site(connection)
+            self.on_version_mismatch(connection.identity.group)
 
     async def _maintain_link(
         self, peer: Peer, context: ssl.SSLContext, proxy: Proxy | None

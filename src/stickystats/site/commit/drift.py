@@ -166,6 +166,13 @@ class DriftConfirmation:
         probes = self._watches[name].list_asked_probes() if name in self._watches else ()
         return [probe.host for probe in probes if probe.is_suspended]
 
+    def is_source_unavailable(self, name: str) -> bool:
+        """Return whether the votes on dataset `name` need a host whose latest check failed."""
+        if (watch := self._watches.get(name)) is None:
+            return False
+        hosts = [probe.host for probe in watch.probes if not probe.error]
+        return bool(watch.holders.list_required_hosts(hosts))
+
     def list_problems(self, name: str) -> Iterator[str]:
         """Describe the failing checks of dataset `name`. Only the leader knows them."""
         if not self._update_leadership() or not (watch := self._get_watch(name)).sources:

@@ -92,6 +92,7 @@ class Participant:
         self.unconfirmed_events: list[messages.SiteEvent] = []  # Those on this machine, at boot.
         # Of the backup that this replica's disk was restored from, or None if it is unreadable.
         self.backup_chain_hash: bytes | None = b""
+        self.find_blocked_datasets: Callable[[], dict[str, messages.BlockReason]] = dict
         self.may_have_lost_ledger = False  # For `Genesis.is_cold_start`.
         self.join_rollback_id = b""  # See `Genesis`.
 
@@ -173,7 +174,10 @@ class Participant:
         output += self._recovery_answers
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
-            status = encode(self.reporter.create_status(self.machine, self._now_ms))
+            blocked_datasets = self.find_blocked_datasets()
+            status = encode(
+                self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
+            )
             output += [(peer, status) for peer in self._coordinators]
         return output
 

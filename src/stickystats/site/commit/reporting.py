@@ -1,13 +1,19 @@
 """A site leader's status and events, and the coordinator's acknowledgements of them."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Acknowledgement, DatasetOffer, Decision, Status
+from stickystats.protocol.messages import (
+    Acknowledgement,
+    BlockReason,
+    DatasetOffer,
+    Decision,
+    Status,
+)
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.audit import decode_audit_event
@@ -58,7 +64,9 @@ class Reporter:
         position = self.acknowledgement.position
         return position is None or not machine.audit.is_missing(position)
 
-    def create_status(self, machine: SiteMachine, now_ms: float) -> Status:
+    def create_status(
+        self, machine: SiteMachine, now_ms: float, blocked_datasets: Mapping[str, BlockReason] = {}
+    ) -> Status:
         state, acknowledgement = machine.state, self.acknowledgement
         is_pending = acknowledgement is None or acknowledgement.event_number < state.event_number
         # An event waits for the rollback check. Otherwise a rolled-back site whose new chain has
@@ -93,6 +101,7 @@ class Reporter:
             commit_proofs=self._find_commit_proofs(machine),
             protocol_version=self._group.protocol_version,
             package_version=PACKAGE_VERSION,
+            blocked_datasets=dict(blocked_datasets),
         )
 
     def receive(

@@ -3,6 +3,9 @@
 import time
 from collections.abc import Iterator, Mapping
 
+from stickystats.privacy.amounts import parse_amount
+from stickystats.protocol.messages import BlockReason
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Sample, list_budget_samples
 from stickystats.site.commit.drift import DriftConfirmation
@@ -11,6 +14,7 @@ from stickystats.site.server.history_server import ROLLBACK_MESSAGE
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.restore_problems import list_restore_problems
 from stickystats.site.server.workers import DrawWorkers
+from stickystats.site.state.spending import get_period_spending
 
 # A restart or a store transfer ends sooner, and is no problem to alert on.
 GRACE_PERIOD_S = 5.0
@@ -57,13 +61,39 @@ class SiteHealth:
         for key, copy_state in self._copies.get_states().items():
             if status := self._migration_statuses.get(key):
                 yield f"the store of {_describe_store(key)} comes from an older format: {status}"
-            is_stalled = self._copies.get_stalled_duration_ms(key) > 1000 * GRACE_PERIOD_S
-            if is_stalled or copy_state == "lost":
+            if copy_state != "intact" and self._is_store_missing(key):
                 yield (
                     f"no intact store of {_describe_store(key)}; if no replica has one, "
                     "publish that snapshot again"
                     + ("" if self._copies.is_current(key) else " or retire it")
                 )
+
+    def find_blocked_datasets(self) -> dict[str, BlockReason]:
+        datasets = self._replica.machine.state.datasets
+        return {name: reason for name in datasets if (reason := self._find_block_reason(name))}
+
+    def _find_block_reason(self, name: str) -> BlockReason | None:
+        dataset = self._replica.machine.state.datasets[name]
+        if dataset.has_unaccounted_time:
+            return "restoring"
+        if dataset.drifted_hosts or dataset.are_sources_lost:
+            return "data_drift"
+        if self._confirmation.is_source_unavailable(name):
+            return "source_unavailable"
+        if (snapshot := dataset.current_snapshot) is not None:
+            key = StoreKey(name, snapshot, dataset.snapshots[snapshot].fingerprint)
+            if not key.fingerprint or self._is_store_missing(key):
+                return "store_missing"
+        if (cap := dataset.policy.period_cap) is not None:
+            day = self._replica.get_time_ms() // MILLISECONDS_PER_DAY
+            if get_period_spending(dataset, day) >= parse_amount(cap):
+                return "budget_exhausted"
+        return None
+
+    def _is_store_missing(self, key: StoreKey) -> bool:
+        """Return False during a verification or a copy, whose duration depends on the rows."""
+        is_stalled = self._copies.get_stalled_duration_ms(key) > 1000 * GRACE_PERIOD_S
+        return is_stalled or self._copies.get_states().get(key) == "lost"
 
     def _get_disconnected_duration_s(self) -> float:
         """Return the time since this method first found no connection, or 0 if there is one."""

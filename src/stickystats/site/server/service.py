@@ -124,6 +124,7 @@ def _start_services(
     health = SiteHealth(
         replica, transport, store_sync.copies, confirmation, store_sync.migration_statuses, workers
     )
+    host.application.find_blocked_datasets = health.find_blocked_datasets
     operations = OperationsServer(config, host, transport, health, lifecycle, health.get_details)
     drift_monitor.request_check()
     operations.check_files = partial(check_keys_file, config, keys)

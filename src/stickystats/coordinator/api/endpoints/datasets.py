@@ -16,6 +16,7 @@ from stickystats.coordinator.api.messages import (
 )
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.coordinator.commit.site_states import get_site_state
 from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultQuota
 from stickystats.coordinator.state.model import Account, Refused
@@ -24,6 +25,7 @@ from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
 from stickystats.query.errors import quote_input
 from stickystats.query.schema.code_declarations import get_request_schema
+from stickystats.runtime.host import get_monotonic_ms
 
 ROSTER_FORMAT = 1
 DEFAULT_DELTA = 1e-6
@@ -181,9 +183,11 @@ class DatasetHandlers:
         dataset, view = registry.get_dataset(dataset_name), registry.get_view(site, dataset_name)
         snapshot = None if view is None else view.snapshots.get(view.current_snapshot or "")
         total = dataset.totals.get(site, 0)
-        link = self._backend.host.application.get_link(site)
+        coordinator = self._backend.host.application
+        link = coordinator.get_link(site)
         fields: dict[str, Any] = {
             "name": site,
+            "state": get_site_state(coordinator, site, dataset_name, get_monotonic_ms()),
             "snapshot": None if view is None else view.current_snapshot,
             "as_of": None if snapshot is None else snapshot.as_of,
             "version": link.package_version,

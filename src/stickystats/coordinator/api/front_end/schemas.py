@@ -242,6 +242,7 @@ _NETWORK_SCHEMAS = {
         as_of=_allow_null(STRING),
         version=_allow_null(STRING),
         protocol_version=INTEGER,
+        state=STRING,
         is_drifted=BOOLEAN,
         budget=create_object(unit=_UNIT, total=AMOUNT, **_ACCOUNT),
         pooled_max_colluding=_allow_null(INTEGER),

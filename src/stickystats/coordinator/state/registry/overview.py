@@ -30,6 +30,7 @@ class MemberOverview(msgspec.Struct, forbid_unknown_fields=True):
     snapshot: str | None
     schema_version: int | None  # Of `snapshot`.
     pending_steps: list[PendingStep]
+    state: str = ""  # A `SiteState`, which is not replicated. The server sets it.
 
 
 class HoldingRelease(msgspec.Struct, forbid_unknown_fields=True):
