@@ -39,6 +39,7 @@ from stickystats.runtime.net.restore_guard import OriginalStillRunning
 from stickystats.runtime.net.revocations import LIST_SUFFIX, check_file_content
 from stickystats.runtime.scheduling import disable_wakeup_preemption
 from stickystats.runtime.tasks import set_callback_error_handler
+from stickystats.store.mounts import MountTable
 
 if TYPE_CHECKING:
     from stickystats.runtime.operations import Lifecycle
@@ -103,6 +104,7 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         os.environ.setdefault(variable, "1")  # Read when NumPy is imported.
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
     try:
+        _check_data_directory(config.data_directory)
         restart = uvloop.run(_run_service(config_path, config, overrides_quorum))
     except (DamagedState, RestartRequired) as error:
         logger.error("restarting to recover: %s", error)
@@ -119,6 +121,14 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         os.execv(restart.executable, [restart.executable, *arguments])
     logger.info("stopped")
     return 0
+
+
+def _check_data_directory(directory: Path) -> None:
+    if file_system_type := MountTable().find_network_type(directory):
+        raise ConfigError(
+            f"data_directory {directory} is on {file_system_type}, and SQLite's WAL is not safe on "
+            "a network file system; move it to a local disk, and set data_directory in node.toml"
+        )
 
 
 def _replace_foreign_witness(config_path: Path, config: NodeConfig) -> NodeConfig:

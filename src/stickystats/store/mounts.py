@@ -59,6 +59,13 @@ class MountTable:
         crossed_paths = set(map(_format_path, real_paths))
         return tuple(sorted(it for it in self.mount_points if it in crossed_paths))
 
+    def find_network_type(self, path: Path) -> str | None:
+        """Return the type of the network file system that holds `path`, if one does."""
+        mount = self._find_mount(_format_path(os.path.realpath(path)))
+        return (
+            mount.file_system_type if mount and mount.file_system_type in _NETWORK_TYPES else None
+        )
+
     def read_volume_id(self, mount_point: str) -> str:
         """Identify what is visible at `mount_point`. Mounting it again gives an equal result."""
         if (mount := self._find_mount(mount_point)) is None:

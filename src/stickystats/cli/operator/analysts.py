@@ -175,12 +175,22 @@ def set_default_quota(
 
 @app.command("confirm")
 def confirm_tokens(
-    names: Annotated[list[str], typer.Argument(metavar="NAME...", help="The analysts' names.")],
+    names: Annotated[
+        list[str] | None, typer.Argument(metavar="NAME...", help="The analysts' names.")
+    ] = None,
+    confirms_all: Annotated[
+        bool, typer.Option("--all", help="Every analyst whose token is suspended.")
+    ] = False,
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
     """Reactivate tokens after a restore. Confirm none that was revoked or replaced since."""
+    if bool(names) == confirms_all:
+        raise typer.BadParameter("pass either the analysts' names or --all")
     with open_client(config) as client:
+        names = names or [
+            analyst.name for analyst in client.list_analysts() if analyst.token_state == "suspended"
+        ]
         analysts = [client.confirm_token(name) for name in names]
     if as_json:
         print_json({"analysts": analysts})

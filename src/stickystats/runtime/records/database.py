@@ -29,6 +29,7 @@ from stickystats.consensus.messages import Checkpoint, Row
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.filesystem.presence import is_present
+from stickystats.runtime.config import ConfigError
 from stickystats.runtime.records import record_reader, record_sql, record_verification
 from stickystats.runtime.records.key_filter import KeyFilter
 from stickystats.runtime.records.key_pages import encode_pages, find_paged_revision
@@ -127,7 +128,11 @@ class RecordDatabase:
             version = self._read_version()
             if is_present(self._marker_path):
                 raise DamagedState(f"{self._path} was found damaged")
-            writer.execute("PRAGMA journal_mode = WAL")
+            if (mode := writer.execute("PRAGMA journal_mode = WAL").fetchone()[0]) != "wal":
+                raise ConfigError(
+                    f"{self._path} has journal_mode {mode!r}, since its file system does not "
+                    "support SQLite's WAL; move the data directory to a local disk"
+                )
             writer.execute("PRAGMA synchronous = FULL")
             writer.execute(f"PRAGMA journal_size_limit = {8 << 20}")
             writer.execute("PRAGMA temp_store = MEMORY")

@@ -24,6 +24,8 @@ from stickystats.runtime.net.unauthenticated import ConnectionGuard
 
 logger = logging.getLogger(__name__)
 
+# A catalogue search has up to 2,200 characters, of up to 12 bytes each when percent-encoded.
+MAX_REQUEST_LINE_BYTES = 32 << 10
 DRAIN_POLL_INTERVAL_S = 1.0
 
 
@@ -153,6 +155,7 @@ async def serve_application(
             access_log=None,  # type: ignore[arg-type]  # None is documented, and disables it.
             keepalive_timeout=IDLE_TIMEOUT_S,
             auto_decompress=False,
+            max_line_size=MAX_REQUEST_LINE_BYTES,
         )
         handler.guard = guard
         return handler
