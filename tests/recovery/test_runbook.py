@@ -72,6 +72,7 @@ def check_restarts_under_load(runbook, network):
         runbook.run("Revoke a certificate", HOLDER="site-01-r2")
         runbook.run("Reconcile the ledgers", block=0)
         runbook.run("Back up")
+        runbook.run("Verify a backup")
     assert len(releases) > len(network.nodes)
     old_serials = re.findall(r"\b[0-9a-f]{30,}\b", serials)
     assert len(old_serials) == 4 and not any(serial in renewal for serial in old_serials)
