@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from stickystats.client.client import Client
     from stickystats.client.release import Release
-    from stickystats.client.statistics import Cases, Count, Edges, Histogram, Mean, Variance
+    from stickystats.client.statistics import Cases, Codes, Count, Edges, Histogram, Mean, Variance
 
-__all__ = ["Cases", "Client", "Count", "Edges", "Histogram", "Mean", "Release", "Variance"]
+__all__ = ["Cases", "Client", "Codes", "Count", "Edges", "Histogram", "Mean", "Release", "Variance"]
 
 _EXPORT_MODULES = {"Client": "client", "Release": "release"}
 

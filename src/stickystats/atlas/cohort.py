@@ -29,7 +29,7 @@ def import_cohort(definition: bytes | str | Mapping[str, Any]) -> dict[str, Any]
     names any unknown or unsupported field.
     """
     try:
-        value = _decode_json(definition) if isinstance(definition, bytes | str) else definition
+        value = decode_json(definition) if isinstance(definition, bytes | str) else definition
         cohort = model.convert_json(value, model.Cohort)
         translator = CriteriaTranslator(CodeSetCollector(cohort.concept_sets))
         entries = _define_entries(cohort, translator)
@@ -44,11 +44,13 @@ def import_cohort(definition: bytes | str | Mapping[str, Any]) -> dict[str, Any]
     return {"code_sets": translator.sets.code_sets, "define": translator.definitions}
 
 
-def _decode_json(text: bytes | str) -> object:
+def decode_json(text: bytes | str) -> object:
     try:
         return json.loads(text, object_pairs_hook=_build_object)
     except ValueError as error:
         raise InvalidRequest(f"invalid JSON: {error}") from None
+    except RecursionError:
+        raise TooLarge("the JSON is nested too deeply") from None
 
 
 def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:

@@ -22,6 +22,7 @@ from stickystats.client.arguments import (
     convert_argument,
     convert_mapping,
 )
+from stickystats.client.cohorts import EventOptions
 from stickystats.client.columns import format_value
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.edges import ColumnScales
@@ -35,6 +36,7 @@ from stickystats.client.errors import (
     Unavailable,
     UnsupportedFormat,
 )
+from stickystats.client.names import RequestedStatistic, match_statistics
 from stickystats.client.release import Release
 from stickystats.client.resources import (
     Analyst,
@@ -53,11 +55,12 @@ from stickystats.client.statistics import (
     Mean,
     Number,
     Output,
+    RequestOptions,
     Statistic,
-    StatisticOptions,
     Variance,
     encode_request,
 )
+from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
 CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
 FIRST_WAIT_S = 1.0  # After it, the client reports which sites a release waits for.
@@ -153,9 +156,9 @@ class Client:
         return pinned
 
     def count(
-        self, dataset: str, *, output: Output | None = None, **options: Unpack[StatisticOptions]
+        self, dataset: str, *, output: Output | None = None, **options: Unpack[RequestOptions]
     ) -> Release:
-        return self.release(dataset, [Count(**options)], output=output)
+        return self._release_statistic(dataset, Count, output, options)
 
     def histogram(
         self,
@@ -163,9 +166,9 @@ class Client:
         by: Axes,
         *,
         output: Output | None = None,
-        **options: Unpack[StatisticOptions],
+        **options: Unpack[RequestOptions],
     ) -> Release:
-        return self.release(dataset, [Histogram(by, **options)], output=output)
+        return self._release_statistic(dataset, partial(Histogram, by), output, options)
 
     def mean(
         self,
@@ -176,9 +179,11 @@ class Client:
         by: Axes | None = None,
         *,
         output: Output | None = None,
-        **options: Unpack[StatisticOptions],
+        **options: Unpack[RequestOptions],
     ) -> Release:
-        return self.release(dataset, [Mean(column, lower, upper, by, **options)], output=output)
+        return self._release_statistic(
+            dataset, partial(Mean, column, lower, upper, by), output, options
+        )
 
     def variance(
         self,
@@ -189,9 +194,11 @@ class Client:
         by: Axes | None = None,
         *,
         output: Output | None = None,
-        **options: Unpack[StatisticOptions],
+        **options: Unpack[RequestOptions],
     ) -> Release:
-        return self.release(dataset, [Variance(column, lower, upper, by, **options)], output=output)
+        return self._release_statistic(
+            dataset, partial(Variance, column, lower, upper, by), output, options
+        )
 
     def release(
         self,
@@ -202,6 +209,7 @@ class Client:
         purpose: str | None = None,
         idempotency_key: str | None = None,
         output: Output | None = None,
+        **events: Unpack[EventOptions],
     ) -> Release:
         """Request `statistics` atomically and wait for the document.
 
@@ -210,7 +218,7 @@ class Client:
         snapshot = self._select_snapshot(dataset, snapshot)
         purpose = self.purpose if purpose in (None, "") else purpose
         find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
-        body = encode_request(dataset, statistics, snapshot, purpose, output, find_scale)
+        body = encode_request(dataset, statistics, snapshot, purpose, output, find_scale, events)
         if idempotency_key is not None:
             _check_idempotency_key(idempotency_key)
         # Without a key, a retry after a rotation would resolve a new snapshot and pay again. A
@@ -227,11 +235,14 @@ class Client:
         *,
         snapshot: str | None = None,
         output: Output | None = None,
+        **events: Unpack[EventOptions],
     ) -> ReleaseEstimate:
         """Return the cost, margins and expected refusals of `release`, without charging."""
         snapshot = self._select_snapshot(dataset, snapshot)
         find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
-        body = encode_request(dataset, statistics, snapshot, self.purpose, output, find_scale)
+        body = encode_request(
+            dataset, statistics, snapshot, self.purpose, output, find_scale, events
+        )
         return self._call_api("POST", ESTIMATES_PATH, ReleaseEstimate, msgspec.Raw(body))
 
     def search(
@@ -325,6 +336,17 @@ class Client:
         """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
         return self._call_api("DELETE", _build_path("analysts", name, "token"), Analyst)
 
+    def _release_statistic(
+        self,
+        dataset: str,
+        create_statistic: Callable[..., Statistic],
+        output: Output | None,
+        options: RequestOptions,
+    ) -> Release:
+        fields: dict[str, Any] = dict(options)
+        events = {name: fields.pop(name, None) for name in EventOptions.__annotations__}
+        return self.release(dataset, [create_statistic(**fields)], output=output, **events)
+
     def _check_options(self) -> None:
         """The options are attributes, so a caller can change them between calls."""
         check_duration("retry_timeout_s", self.retry_timeout_s)
@@ -366,6 +388,7 @@ class Client:
         wait_s = FIRST_WAIT_S
         pending: Pending | None = None
         reported: Pending | None = None
+        requested: list[RequestedStatistic] = []
         first_request = (method, path, body, headers)
         while True:
             now_s = time.monotonic()
@@ -396,8 +419,10 @@ class Client:
                     raise timeout from error
                 error.release_id, error.args = pending.id, (f"{error}; {timeout}",)
                 raise
+            if body is not None:
+                requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))
             if response.status == 200:
-                return Release(response.body, self._fetch_roster)
+                return Release(response.body, self._fetch_roster, requested)
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
             if response.status == 202:
                 if time.monotonic() >= deadline_s:

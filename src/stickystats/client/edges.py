@@ -41,6 +41,11 @@ def is_fractional_float(edge: object) -> bool:
     return isinstance(edge, float) and not edge.is_integer()
 
 
+def remove_rounding_error(edge: object) -> object:
+    """Round a float edge of unknown scale to the digits of `_RELATIVE_PRECISION`."""
+    return float(f"{edge:.13g}") if is_fractional_float(edge) else edge
+
+
 def convert_float_edge(column: str, edge: float, scale: int) -> msgspec.Raw:
     """Return `edge` as a JSON number with at most `scale` decimal places. Raises InvalidRequest."""
     units = Fraction(repr(edge)) * 10**scale

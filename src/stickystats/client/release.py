@@ -3,6 +3,7 @@
 import html
 import os
 from collections.abc import Callable, Sequence
+from itertools import chain, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
@@ -12,8 +13,9 @@ from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult
 from stickystats.client.columns import Column, Value, make_unique
 from stickystats.client.errors import ConfigurationError, UnsupportedFormat
+from stickystats.client.names import RequestedStatistic
 from stickystats.client.resources import Verification
-from stickystats.client.result import CASES_AXIS_NAME, Estimate, Result
+from stickystats.client.result import Estimate, Result
 from stickystats.client.statistics import Output
 from stickystats.client.tables import Table
 
@@ -58,10 +60,15 @@ class Release:
     """A saved release. `document` is the same for every analyst and every coordinator.
 
     `statistics` holds the results in the request's order. `fetch_roster` maps a roster id to the
-    roster's JSON, for `verify`.
+    roster's JSON, for `verify`. `requested` supplies the names of defined values.
     """
 
-    def __init__(self, document: bytes, fetch_roster: Callable[[str], bytes] | None = None) -> None:
+    def __init__(
+        self,
+        document: bytes,
+        fetch_roster: Callable[[str], bytes] | None = None,
+        requested: Sequence[RequestedStatistic] = (),
+    ) -> None:
         fields = _decode_document(document)
         self.document = document
         self.id = fields.id
@@ -69,7 +76,8 @@ class Release:
         self.snapshot = fields.snapshot
         self.roster = fields.roster
         self.sites = fields.sites
-        self.statistics = list(map(Result, fields.statistics))
+        self.statistics = list(map(Result, fields.statistics, chain(requested, repeat(None))))
+        self._requested = requested
         self.output: Output = "pooled" if fields.format == POOLED_DOCUMENT_FORMAT else "sites"
         self._fetch_roster = fetch_roster
 
@@ -135,8 +143,8 @@ class Release:
         return hash(self.id)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """Pickle the document alone: `fetch_roster` refers to the client and its token."""
-        return type(self), (self.document,)
+        """Pickle the document and names: `fetch_roster` refers to the client and its token."""
+        return type(self), (self.document, None, self._requested)
 
     def __repr__(self) -> str:
         return f"<{self._describe_release()}>"
@@ -188,7 +196,10 @@ class Release:
 
 
 def _get_label_columns(result: Result, table: Table) -> dict[_LabelKey, Sequence[Value]]:
-    keys = [_LabelKey(axis.column is None, axis.column or CASES_AXIS_NAME) for axis in result.axes]
+    keys = [
+        _LabelKey(axis.column is None, axis.column or name.rstrip("_"))
+        for axis, name in zip(result.axes, result.axis_names, strict=True)
+    ]
     keys += [_LabelKey(True, column.name) for column in table.labels[len(keys) :]]
     return {key: column.values for key, column in zip(keys, table.labels, strict=True)}
 

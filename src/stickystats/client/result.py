@@ -10,7 +10,8 @@ import msgspec
 
 from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult, Grouping, Label, Selection
-from stickystats.client.columns import Column, expand_labels, make_unique
+from stickystats.client.columns import Column, expand_labels
+from stickystats.client.names import RequestedStatistic, get_result_names
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
 from stickystats.query.canonical.predicate import format_predicate
 from stickystats.query.canonical.predicate_codec import Node, PredicateDecoder
@@ -22,7 +23,6 @@ if TYPE_CHECKING:
     from stickystats.client.derived.descriptive import Analysis
     from stickystats.client.derived.outcomes import OutcomeAnalysis
 
-CASES_AXIS_NAME = "case"
 QUARTILES = (0.25, 0.5, 0.75)
 MAX_FOLLOW_UP_DAYS = 50_000
 
@@ -57,13 +57,14 @@ _decode_sums = msgspec.json.Decoder(list[list[int]] | None).decode
 class Result:
     """One released statistic. `pooled` and each site's `values` are row-major over `axes`.
 
-    With pooled output, `sites` is empty.
+    With pooled output, `sites` is empty. `legend` defines the names that were generated for
+    defined values, if the release was read without its request.
     """
 
-    def __init__(self, encoded: EncodedResult) -> None:
-        self._encoded = encoded
-        self.axes = encoded.axes
-        self.axis_names = make_unique([axis.column or CASES_AXIS_NAME for axis in self.axes])
+    def __init__(self, encoded: EncodedResult, requested: RequestedStatistic | None = None) -> None:
+        self._names = names = get_result_names(encoded, requested)
+        self._encoded = msgspec.structs.replace(encoded, axes=names.axes)
+        self.axes, self.axis_names, self.legend = names.axes, names.axis_names, names.legend
 
     @cached_property
     def definition(self) -> dict[str, Any]:
@@ -97,12 +98,14 @@ class Result:
     def where(self) -> str | None:
         """The canonical filter as SQL text, or `None` without a filter."""
         node = msgspec.json.decode(self._encoded.definition, type=_Filter).where
-        return None if node is True else format_predicate(PredicateDecoder().decode_predicate(node))
+        if node is True:
+            return None
+        return self._names.where or format_predicate(PredicateDecoder().decode_predicate(node))
 
     @property
     def title(self) -> str:
         definition = self.definition
-        subject = f" of {definition['column']}" if "column" in definition else ""
+        subject = f" of {self._names.column}" if self._names.column else ""
         costs = [f"{unit} {definition[unit]}" for unit in ("epsilon", "rho") if unit in definition]
         output = ["pooled output"] if "pooled" in definition else []
         return ", ".join([self.kind + subject, *costs, *output])
@@ -152,10 +155,17 @@ class Result:
         return self._derive_table(self._analysis.get_totals, grouping)
 
     def get_attrition(
-        self, names: Sequence[str] | None = None, **grouping: Unpack[Grouping]
+        self,
+        names: Sequence[str] | None = None,
+        *,
+        axis: str | None = None,
+        **grouping: Unpack[Grouping],
     ) -> Table:
-        """Return the rows that remain after each case, read as an exclusion criterion."""
-        return self._derive_table(self._analysis.get_attrition, grouping, names)
+        """Return the rows that remain after each case, read as an exclusion criterion.
+
+        `axis` is required if the statistic has several cases axes.
+        """
+        return self._derive_table(self._analysis.get_attrition, grouping, names, axis)
 
     def get_proportions(
         self,
@@ -316,13 +326,13 @@ class Result:
     def _analysis(self) -> "Analysis":
         from stickystats.client.derived.descriptive import Analysis  # It imports NumPy.
 
-        return Analysis(self._encoded, self.axis_names)
+        return Analysis(self._encoded, self._names)
 
     @cached_property
     def _outcomes(self) -> "OutcomeAnalysis":
         from stickystats.client.derived.outcomes import OutcomeAnalysis
 
-        return OutcomeAnalysis(self._encoded, self.axis_names)
+        return OutcomeAnalysis(self._encoded, self._names)
 
     def __repr__(self) -> str:
         return repr(self.to_table())

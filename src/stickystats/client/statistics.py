@@ -8,7 +8,8 @@ from typing import Any, Literal, NotRequired, TypedDict
 import msgspec
 
 from stickystats.client.arguments import convert_argument
-from stickystats.client.edges import convert_float_edge, is_fractional_float
+from stickystats.client.cohorts import EventOptions, add_definitions
+from stickystats.client.edges import convert_float_edge, is_fractional_float, remove_rounding_error
 
 Number = int | float | str | Decimal
 Output = Literal["sites", "pooled"]
@@ -21,13 +22,20 @@ class Edges(msgspec.Struct, frozen=True):
     edges: Sequence[Number | datetime.date]
 
 
+class Codes(msgspec.Struct, frozen=True):
+    """An axis over a defined code, with one cell per listed code and a last cell for null."""
+
+    column: str
+    values: Sequence[str]
+
+
 class Cases(msgspec.Struct, frozen=True):
     """An axis on which a row is in the cell of the first true case, or in a last cell for none."""
 
     cases: Sequence[str]
 
 
-Axis = str | Edges | Cases | Mapping[str, Any]
+Axis = str | Edges | Codes | Cases | Mapping[str, Any]
 Axes = Axis | Sequence[Axis]
 
 
@@ -43,6 +51,10 @@ class StatisticOptions(TypedDict):
     rho: NotRequired[Number | None]
     margin: NotRequired[Number | None]
     expected_count: NotRequired[int | None]
+
+
+class RequestOptions(StatisticOptions, EventOptions):
+    """The keyword arguments of a request for one statistic."""
 
 
 class _Statistic(
@@ -81,7 +93,7 @@ class Variance(_Moment, frozen=True):
 
 
 Statistic = Count | Histogram | Mean | Variance | Mapping[str, Any]
-# Maps a column's name to its scale, or to None, which leaves its float edges as they are.
+# Maps a column's name to its scale, or to None if that is unknown, as a defined value's is.
 ScaleFinder = Callable[[str], int | None]
 
 
@@ -95,6 +107,8 @@ def _convert_axis(axis: Any, find_scale: ScaleFinder) -> Any:
                     convert_float_edge(column, edge, scale) if is_fractional_float(edge) else edge
                     for edge in edges
                 ]
+            else:
+                axis["edges"] = list(map(remove_rounding_error, edges))
     return axis
 
 
@@ -113,6 +127,7 @@ def encode_request(
     purpose: str | None,
     output: Output | None = None,
     find_scale: ScaleFinder = lambda column: None,
+    events: EventOptions | None = None,
 ) -> bytes:
     fields = {"dataset": dataset, "snapshot": snapshot, "purpose": purpose, "output": output}
     request = {key: convert_argument(key, item) for key, item in fields.items() if item is not None}
@@ -120,4 +135,5 @@ def encode_request(
         _convert_statistic(index, statistic, find_scale)
         for index, statistic in enumerate(statistics)
     ]
+    add_definitions(request, events or {})
     return msgspec.json.encode(request)

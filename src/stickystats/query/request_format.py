@@ -37,4 +37,4 @@ def _format_axis(axis: Axis, formatter: LeafFormatter) -> dict[str, Any]:
         return {"cases": [format_predicate(case, formatter) for case in axis.cases]}
     if isinstance(axis, EdgesAxis):
         return {"column": axis.column, "edges": format_edges(axis)}
-    return {"column": axis.column}
+    return {"column": axis.column} | ({"values": axis.values} if axis.type == "code" else {})

@@ -19,6 +19,8 @@ NODE_CONFIG_NAME = "node.toml"
 GROUP_CONFIG_NAME = "group.toml"
 # An API response header: `NAME=URL` of each moved coordinator replica, as in a query string.
 MOVED_REPLICAS_HEADER = "Moved-Replicas"
+# Of the response to a release request: per statistic, the index in `by` of each of its `axes`.
+AXIS_INDEXES_HEADER = "Axis-Indexes"
 STAGING_NAME = ".incomplete"
 MOVED_LIST_NAME = "moved"  # While STAGING_NAME has it, the entries that it lists are incomplete.
 

@@ -8,6 +8,11 @@ from typing import Annotated
 
 import typer
 
+from stickystats.cli.analyst.request_file import (
+    decode_request_file,
+    fetch_saved_release,
+    is_request,
+)
 from stickystats.cli.common.client_options import ConfigOption, open_client
 from stickystats.cli.common.options import CsvOption, JsonOption
 from stickystats.cli.common.output import print_release
@@ -16,7 +21,10 @@ from stickystats.client.release import Release
 from stickystats.client.tables import Table
 
 ReleaseArgument = Annotated[
-    str, typer.Argument(metavar="RELEASE", help="A release's id, or the path of a saved document.")
+    str,
+    typer.Argument(
+        metavar="RELEASE", help="A release's id, or the path of its document or request."
+    ),
 ]
 SitesOption = Annotated[bool, typer.Option("--sites", help="Show every site's values too.")]
 
@@ -29,10 +37,15 @@ class Connection:
     config: ConfigOption = None
 
     def read_release(self, id_or_path: str) -> Release:
-        """Fetch a release by its id, or read a saved document without a network."""
+        """Fetch a release by its id or by its request, or read a document without a network."""
+        request = None
         if not is_release_id(id_or_path):
-            return Release.load(id_or_path)
+            if not is_request(content := Path(id_or_path).read_bytes()):
+                return Release(content)
+            request = decode_request_file(content)
         with open_client(self.config, self.timeout_s) as client:
+            if request is not None:
+                return fetch_saved_release(client, request)
             return client.get_release(id_or_path)
 
 

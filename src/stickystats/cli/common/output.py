@@ -24,7 +24,8 @@ def print_json(value: object) -> None:
 
 def print_release(release: Release, include_sites: bool = False) -> None:
     for result in release.statistics:
-        print(result.to_table(include_sites), end="\n\n")
+        legend = map(format_value, result.legend)
+        print(result.to_table(include_sites), *legend, sep="\n", end="\n\n")
     print(f"Pooled over {len(release.sites)} site{'' if len(release.sites) == 1 else 's'}.")
     print(f"release   {format_value(release.id)}\nsnapshot  {format_value(release.snapshot)}")
 

@@ -11,10 +11,12 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from stickystats.client.axes import EncodedResult, Grouping, Selection
 from stickystats.client.columns import Column, Value, expand_labels, format_label
+from stickystats.client.names import ResultNames
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
 from stickystats.privacy.derived import Noise
 from stickystats.privacy.intervals import Estimates, FloatArray
@@ -50,9 +52,11 @@ class Groups(NamedTuple):
 
 
 class Cells:
-    def __init__(self, encoded: EncodedResult, axis_names: Sequence[str]) -> None:
-        self.statistic = statistic = decode_statistic(bytes(encoded.definition))
-        self._axes, self.axis_names = encoded.axes, list(axis_names)
+    def __init__(self, encoded: EncodedResult, names: ResultNames) -> None:
+        statistic = decode_statistic(bytes(encoded.definition))
+        measure = statistic.measure and replace(statistic.measure, column=names.column)
+        self.statistic = replace(statistic, measure=measure)
+        self._axes, self.axis_names = encoded.axes, names.axis_names
         self._site_names = list(encoded.sites)
         rows = [
             decode_integers(site.sums if statistic.measure else site.values)

@@ -25,17 +25,24 @@ class Analysis(Cells):
         title = f"rows with a value of {measure.column}" if measure else "rows"
         return build_table(title, groups, counts, is_additive=True)
 
-    def get_attrition(self, names: Sequence[str] | None, grouping: Grouping) -> Table:
-        if not (self._axes and isinstance(self.statistic.axes[-1], CasesAxis)):
+    def get_attrition(
+        self, names: Sequence[str] | None, axis_name: str | None, grouping: Grouping
+    ) -> Table:
+        pairs = zip(self.axis_names, self.statistic.axes, strict=True)
+        if not (candidates := [name for name, axis in pairs if isinstance(axis, CasesAxis)]):
             raise ValueError("an attrition table needs a statistic with a cases axis")
-        if self.axis_names[-1] in grouping.get("only", {}):
+        if axis_name is None and len(candidates) == 1:
+            axis_name = candidates[0]
+        if axis_name not in candidates:
+            raise ValueError(f"`axis` must name one of the cases axes {candidates}")
+        if axis_name in grouping.get("only", {}):
             raise ValueError("`only` cannot restrict the cases axis of an attrition table")
-        cases = self._axes[-1].labels[:-1]
+        cases = self._axes[self.get_axis_index(axis_name)].labels[:-1]
         if names is not None and (
             isinstance(names, str | set | frozenset) or len(names) != len(cases)
         ):
             raise ValueError(f"names must be a list of {len(cases)} names, one per case")
-        groups = self.sum_groups(grouping, self.axis_names[-1])
+        groups = self.sum_groups(grouping, axis_name)
         steps = derived.estimate_remaining_counts(groups.sums.swapaxes(0, 1), groups.noise)
         excluded = [
             np.insert(array, 0, np.nan, axis=1)

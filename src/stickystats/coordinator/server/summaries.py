@@ -21,7 +21,12 @@ from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
 from stickystats.query.statistics.margins import get_margin
-from stickystats.query.statistics.warnings import StatisticWarning, iterate_warnings
+from stickystats.query.statistics.naming import name_statistics
+from stickystats.query.statistics.warnings import (
+    StatisticWarning,
+    iterate_set_warnings,
+    iterate_warnings,
+)
 
 MAX_DESCRIPTION_LENGTH = 1000
 _KEPT_LENGTH = 250
@@ -96,9 +101,12 @@ def forecast_statistic(
 def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) -> list[Forecast]:
     finder = EmptyCellFinder(decode_cached_schema(schema))
     pairs = zip(request.definitions, request.expected_counts, strict=True)
-    return [
+    forecasts = [
         forecast_statistic(definition, site_count, count, finder) for definition, count in pairs
     ]
+    # Code sets belong to the whole request, so their warnings appear once.
+    forecasts[0].warnings.extend(dict.fromkeys(iterate_set_warnings(request.set_warnings)))
+    return forecasts
 
 
 def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes:
@@ -107,19 +115,24 @@ def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes
     `source` is a body that was admitted for the release, or empty. Raises `TooLarge` instead of
     returning a body above `MAX_BODY_BYTES`, which the API would refuse.
     """
-    statistics = list(map(decode_statistic, entry.definitions))
-    fields = {
+    statistics, code_sets, definitions = name_statistics(
+        list(map(decode_statistic, entry.definitions)), decode_cached_schema(schema)
+    )
+    event_fields = {"code_sets": code_sets, "define": definitions} if definitions else {}
+    fields: dict[str, object] = {
         "dataset": entry.dataset,
         "snapshot": entry.network_snapshot_id.hex(),
         **({"output": "pooled"} if statistics[0].pooled else {}),
     }
     for is_terse in (False, True):
         items = [format_statistic(it, decode_cached_schema(schema), is_terse) for it in statistics]
-        if len(body := msgspec.json.encode(fields | {"statistics": items})) <= MAX_BODY_BYTES:
+        body = msgspec.json.encode(fields | event_fields | {"statistics": items})
+        if len(body) <= MAX_BODY_BYTES:
             return body
     if source:
         source_fields = msgspec.json.decode(source, type=dict[str, msgspec.Raw])
-        body = msgspec.json.encode(fields | {"statistics": source_fields["statistics"]})
+        names = [name for name in ("code_sets", "define", "statistics") if name in source_fields]
+        body = msgspec.json.encode(fields | {name: source_fields[name] for name in names})
     if len(body) > MAX_BODY_BYTES:
         raise TooLarge(
             f"an equivalent request has {len(body):,} bytes, and the limit is {MAX_BODY_BYTES:,}; "

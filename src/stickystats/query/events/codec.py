@@ -6,13 +6,14 @@ Nodes are in the order of `list_nodes`, so an operand precedes its users and no 
 written. Each output is a value per patient.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Annotated
 
 import msgspec
 
 from stickystats.query.canonical.predicate_codec import NOT_CANONICAL
-from stickystats.query.errors import InvalidRequest, TooLarge, check_limit, prefix_error
+from stickystats.query.errors import InvalidRequest, TooLarge, call_at, check_limit, prefix_error
 from stickystats.query.events import operations as ops
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.nodes import Node, list_nodes
@@ -53,6 +54,14 @@ def decode_form(encoded: bytes, graph: Graph) -> list[Node]:
     of `graph`. It does not check that the form is fully simplified: another spelling is another
     draw identity with its own charge.
     """
+    outputs = decode_nodes(encoded, graph.add_node)
+    if call_at("invalid event form", partial(encode_form, graph=graph), outputs) != encoded:
+        raise InvalidRequest(NOT_CANONICAL)
+    return outputs
+
+
+def decode_nodes(encoded: bytes, add_node: Callable[..., Node]) -> list[Node]:
+    """Call `add_node(operation, *operands)` for each node in order, and return the outputs."""
     _check_size(encoded)
     nodes: list[Node] = []
     try:
@@ -62,18 +71,14 @@ def decode_form(encoded: bytes, graph: Graph) -> list[Node]:
             )
         form = msgspec.json.decode(encoded, type=_Form)
         for operation, indexes in form.nodes:
-            nodes.append(graph.add_node(operation, *_get_nodes(nodes, indexes)))
-        outputs = _get_nodes(nodes, form.outputs)
-        is_canonical = encode_form(outputs, graph) == encoded
+            nodes.append(add_node(operation, *_get_nodes(nodes, indexes)))
+        return _get_nodes(nodes, form.outputs)
     except InvalidRequest as error:
         raise prefix_error("invalid event form", error) from None
     except RecursionError:
         raise TooLarge("invalid event form: its JSON is nested too deeply") from None
     except (msgspec.MsgspecError, UnicodeError) as error:
         raise InvalidRequest(f"invalid event form: {error}") from None
-    if not is_canonical:
-        raise InvalidRequest(NOT_CANONICAL)
-    return outputs
 
 
 def _get_nodes(nodes: list[Node], indexes: list[int]) -> list[Node]:

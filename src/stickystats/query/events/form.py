@@ -34,6 +34,15 @@ def build_event_form(outputs: Iterable[Node], graph: Graph) -> EventForm:
     return EventForm(_list_inputs(nodes, graph.schema), encode_form(ordered, graph), types)
 
 
+def list_input_names(schema: Schema) -> list[str]:
+    """Return every name that `EventForm.inputs` can have under `schema`."""
+    names = [column.name for column in schema.columns]
+    for table in schema.tables:
+        columns = [column for column in table.columns if column.name not in DATE_COLUMNS]
+        names += [table.name, *[f"{table.name}.{column.name}" for column in columns]]
+    return names
+
+
 def _format_type(node: Node) -> str:
     if not isinstance(column := node.type, Column):
         return ""

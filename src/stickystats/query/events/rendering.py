@@ -1,7 +1,7 @@
 """Writes a canonical form in the syntax of a request, with the same meaning."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import count
 from typing import Any, NamedTuple
 
@@ -33,11 +33,7 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
     use_counts = Counter([operand for node in nodes for operand in node.operands] + [*outputs])
     form, names = RenderedForm({}, {}, []), dict[Node, str]()
     renderer = _Renderer(names, 0)
-    free_names = (
-        name
-        for name in map("d{}".format, count(1))
-        if not schema.has_column(name) and not schema.find_table(name)
-    )
+    free_names = iterate_free_names("d", schema)
     for node in nodes:
         if isinstance(node.operation, ops.InRanges | ops.InValues):
             use_counts[node.operands[0]] += len(_list_tests(node)) - 1
@@ -52,6 +48,11 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
             form.definitions[name] = text
     form.outputs.extend(map(renderer.render_value, outputs))
     return form
+
+
+def iterate_free_names(prefix: str, schema: Schema) -> Iterator[str]:
+    names = (f"{prefix}{number}" for number in count(1))
+    return (name for name in names if not schema.has_column(name) and not schema.find_table(name))
 
 
 def _render_set(expression: SetExpression) -> dict[str, Any]:

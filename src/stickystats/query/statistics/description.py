@@ -6,6 +6,7 @@ import msgspec
 
 from stickystats.privacy.amounts import format_cost
 from stickystats.query.canonical.predicate import TRUE, format_column_name, format_predicate
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.statistics.model import (
     Axis,
     CasesAxis,
@@ -14,9 +15,7 @@ from stickystats.query.statistics.model import (
     format_clamp,
     format_edges,
 )
-
-# Of a response to a release request. Per statistic, the index in its `by` of each of its `axes`.
-AXIS_INDEXES_HEADER = "Axis-Indexes"
+from stickystats.query.statistics.naming import name_statistics
 
 
 class AxisLabels(msgspec.Struct, frozen=True):
@@ -40,6 +39,7 @@ def format_where(statistic: Statistic) -> str:
 
 def describe_statistic(statistic: Statistic) -> str:
     """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
+    statistic, legend = make_readable(statistic)
     parts: list[str] = [statistic.kind]
     if measure := statistic.measure:
         lower, upper = format_clamp(measure)
@@ -49,7 +49,20 @@ def describe_statistic(statistic: Statistic) -> str:
     if statistic.where != TRUE:
         parts.append(f"where {format_where(statistic)}")
     output = "pooled, " if statistic.pooled else ""
-    return f"{' '.join(parts)} ({output}{format_cost(statistic.cost)})"
+    parts.append(f"({output}{format_cost(statistic.cost)})")
+    return " ".join([*parts, "with", "; ".join(legend)] if legend else parts)
+
+
+def make_readable(statistic: Statistic) -> tuple[Statistic, list[str]]:
+    """Return `statistic` with names for its derived columns, and each name as "name = text"."""
+    try:
+        (named,), code_sets, definitions = name_statistics([statistic])
+    except InvalidRequest as error:  # An audit trail also has the requests that no site checked.
+        return statistic, [f"definitions that cannot be shown: {error}"]
+    for name, fields in code_sets.items():
+        del fields["allow_unknown"]
+        definitions[name] = msgspec.json.encode(fields).decode()
+    return named, [f"{name} = {text}" for name, text in definitions.items()]
 
 
 def _get_labels(axis: Axis) -> AxisLabels:

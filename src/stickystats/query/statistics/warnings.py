@@ -1,10 +1,11 @@
 """Likely mistakes in a valid statistic. They follow from public data alone, never from rows."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from stickystats.query.canonical.predicate import FALSE, HasCode, Or, iterate_leaves
+from stickystats.query.events.code_sets import SetWarning
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import DEFAULT_SYSTEMS
 from stickystats.query.schema.model import Column
@@ -41,6 +42,20 @@ def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[
             f"{code!r} matches only that exact code; to match every code that starts with it, "
             f"write {code + '*'!r}",
         )
+
+
+def iterate_set_warnings(warnings: Iterable[SetWarning]) -> Iterator[StatisticWarning]:
+    for name, column, unknown_codes, domain in warnings:
+        if unknown_codes:
+            codes = ", ".join(map(repr, unknown_codes))
+            yield StatisticWarning(
+                "unknown_codes", f"code set {name!r}: the vocabulary lacks {codes}"
+            )
+        if domain:
+            yield StatisticWarning(
+                "wrong_domain",
+                f"code set {name!r}: no code is of domain {domain!r}, which {column!r} holds",
+            )
 
 
 def _can_have_subdivisions(column: Column, code: str) -> bool:

@@ -7,10 +7,15 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DatasetOffer, Policy
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.query.schema.model import decode_schema
+from stickystats.query.errors import quote_input, suggest_name
+from stickystats.query.events.form import list_input_names
+from stickystats.query.schema.event_tables import DATE_COLUMNS
+from stickystats.query.schema.model import Schema, decode_schema
 from stickystats.site.state.commands import UpdatePolicy
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.spending import SPENDING_HISTORY_DAYS
+
+MAX_NAME_LENGTH = 200  # Of a `messages.Name`.
 
 
 def update_policy(
@@ -19,8 +24,8 @@ def update_policy(
     """Return the changed policy, or raise ValueError."""
     policy, schema = dataset.policy, decode_schema(dataset.schemas[-1])
     # Requests name a column as the schema declares it, so another spelling would forbid nothing.
-    forbidden = {schema.get_column(name).name for name in command.forbidden_columns}
-    allowed = {schema.get_column(name).name for name in command.allowed_columns}
+    forbidden = {_resolve_input(schema, name) for name in command.forbidden_columns}
+    allowed = {_resolve_input(schema, name) for name in command.allowed_columns}
     if both := sorted(forbidden & allowed):
         raise ValueError(f"column {both[0]!r} is both forbidden and allowed")
     blocked, unblocked = set(command.blocked_analysts), set(command.unblocked_analysts)
@@ -39,6 +44,19 @@ def update_policy(
         policy.requires_purpose if command.requires_purpose is None else command.requires_purpose,
         *_update_pooled_setting(dataset, command, get_roster),
     )
+
+
+def _resolve_input(schema: Schema, name: str) -> str:
+    """Return the declared spelling of a column, an event table or a "table.column"."""
+    if schema.has_column(name) or not schema.tables:
+        return schema.get_column(name).name
+    names = {declared.lower(): declared for declared in list_input_names(schema)}
+    if name.lower() in names and len(name) <= MAX_NAME_LENGTH:
+        return names[name.lower()]
+    table_name, _, column_name = name.partition(".")
+    if name.lower() in names or (schema.find_table(table_name) and column_name in DATE_COLUMNS):
+        raise ValueError(f"a policy cannot name {quote_input(name)}; name the table {table_name!r}")
+    raise ValueError(f"unknown column {quote_input(name)}; {suggest_name(name, names.values())}")
 
 
 def restore_policy(local: Policy, remote: Policy) -> Policy:

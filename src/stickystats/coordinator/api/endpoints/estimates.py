@@ -34,17 +34,15 @@ from stickystats.coordinator.state.model import Refused, Request, get_source_dig
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
+from stickystats.query.events.form import list_input_names
 from stickystats.query.identity import get_release_id
 from stickystats.query.schema.code_declarations import get_request_schema
-
-
-class _SchemaColumns(msgspec.Struct):
-    columns: dict[str, msgspec.Raw]
+from stickystats.query.schema.model import decode_schema
 
 
 @lru_cache(maxsize=16)
 def _read_column_names(schema: bytes) -> frozenset[str]:
-    return frozenset(msgspec.json.decode(schema, type=_SchemaColumns).columns)
+    return frozenset(list_input_names(decode_schema(schema)))
 
 
 def _find_missing_columns(

@@ -38,7 +38,7 @@ from stickystats.coordinator.state.drops.redirects import (
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.statistics.description import AXIS_INDEXES_HEADER
+from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
 MAX_SCHEMA_RETRIES = 3
 SUPERSESSION_TIMEOUT_S = 5.0

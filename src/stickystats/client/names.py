@@ -1,0 +1,91 @@
+"""The names that a result shows.
+
+Equivalent requests share one document, so it names each defined value by a digest. A result gets
+the names of the request that returned it, or else generated names with their definitions.
+"""
+
+from string import ascii_lowercase
+from typing import Any, NamedTuple
+
+import msgspec
+
+from stickystats.client.axes import EncodedResult, ResultAxis
+from stickystats.client.columns import make_unique
+
+CASES_AXIS_NAME = "case"
+
+
+class RequestedStatistic(NamedTuple):
+    fields: dict[str, Any]  # As sent.
+    axis_indexes: list[int]  # The index in `fields["by"]` of each of the document's axes.
+
+
+class ResultNames(NamedTuple):
+    axes: list[ResultAxis]
+    axis_names: list[str]
+    column: str | None  # Of a mean or variance.
+    where: str | None  # None if the definition's own filter is readable.
+    legend: list[str]  # The definition of each generated name.
+
+
+class _Outline(msgspec.Struct):
+    column: str | None = None
+    events: msgspec.Raw = msgspec.Raw()
+
+
+def match_statistics(body: bytes, header: str | None) -> list[RequestedStatistic]:
+    """`header` is the response's AXIS_INDEXES_HEADER, which a request without axes lacks."""
+    statistics = msgspec.json.Decoder(float_hook=str).decode(body)["statistics"]
+    orders = msgspec.json.decode(header, type=list[list[int]]) if header else [[]] * len(statistics)
+    return list(map(RequestedStatistic, statistics, orders))
+
+
+def get_result_names(encoded: EncodedResult, requested: RequestedStatistic | None) -> ResultNames:
+    outline = msgspec.json.decode(encoded.definition, type=_Outline)
+    if requested and len(requested.axis_indexes) == len(encoded.axes):
+        return _get_requested_names(encoded.axes, outline, requested)
+    # The order of cases axes is not the request's, so a name from the request must not match one.
+    case_names = [f"{CASES_AXIS_NAME}_{letter}" for letter in ascii_lowercase]
+    if not outline.events:
+        axis_names = _list_axis_names(encoded.axes, case_names)
+        return ResultNames(encoded.axes, axis_names, outline.column, None, [])
+    from stickystats.query.statistics import description  # It imports NumPy.
+    from stickystats.query.statistics.codec import decode_statistic
+
+    statistic, legend = description.make_readable(decode_statistic(bytes(encoded.definition)))
+    axes = [ResultAxis(axis.labels, axis.column) for axis in description.get_axis_labels(statistic)]
+    column = statistic.measure.column if statistic.measure else None
+    where = description.format_where(statistic)
+    return ResultNames(axes, _list_axis_names(axes, case_names), column, where, legend)
+
+
+def _get_requested_names(
+    document_axes: list[ResultAxis], outline: _Outline, requested: RequestedStatistic
+) -> ResultNames:
+    fields, axes, case_indexes = requested.fields, [], []
+    for axis, index in zip(document_axes, requested.axis_indexes, strict=True):
+        if axis.column is not None:
+            axis = ResultAxis(axis.labels, _select_name(axis.column, fields["by"][index]))
+        else:
+            case_indexes.append(index)
+            if outline.events:
+                axis = ResultAxis([*fields["by"][index]["cases"], None])
+        axes.append(axis)
+    ranks = map(sorted(case_indexes).index, case_indexes)
+    case_names = [f"{CASES_AXIS_NAME}_{rank + 1}" if rank else CASES_AXIS_NAME for rank in ranks]
+    column = outline.column and _select_name(outline.column, fields)
+    where = fields.get("where") if outline.events else None
+    return ResultNames(axes, _list_axis_names(axes, case_names), column, where, [])
+
+
+def _select_name(canonical_name: str, fields: dict[str, Any]) -> str:
+    """A stored column keeps the schema's spelling."""
+    name: str = fields["column"]
+    return canonical_name if name.lower() == canonical_name.lower() else name
+
+
+def _list_axis_names(axes: list[ResultAxis], case_names: list[str]) -> list[str]:
+    """Cases axes are last. `case_names` apply only if there are several."""
+    names = [axis.column for axis in axes if axis.column]
+    case_count = len(axes) - len(names)
+    return make_unique(names + ([CASES_AXIS_NAME] if case_count == 1 else case_names[:case_count]))
