@@ -19,6 +19,7 @@ COMMAND_MODULES = {
     "node": "operator.node",
     "site": "steward.site",
     "schema": "steward.schema",
+    "vocabulary": "operator.vocabulary",
     "backup": "operator.backup",
     "certificates": "operator.certificates",
     "analyst": "operator.analysts",

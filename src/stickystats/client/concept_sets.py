@@ -1,8 +1,6 @@
 """Concept sets of OHDSI's ATLAS, as filters on the columns of the OMOP recipe."""
 
-import re
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any
@@ -11,18 +9,19 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from stickystats.ingest.formats.csv_header import HeaderHints
-from stickystats.ingest.formats.files import open_file
-from stickystats.ingest.values.spelling import fold_name
+from stickystats.ingest.omop.export_files import (
+    INVALID_REASONS,
+    VOCABULARY_TABLES,
+    list_table_files,
+    parse_ids,
+    parse_texts,
+    read_fields,
+)
 from stickystats.query.errors import check_limit
 from stickystats.query.limits import MAX_CODE_PATTERNS
 from stickystats.store.options import LoadOptions
-from stickystats.store.source_listing import list_data_files
 
 RECORDED_SUFFIX = "_recorded"
-_TABLE_NAMES = ("concept", "concept_ancestor", "concept_relationship")
-_TABLE_FILE_NAME = re.compile(rf"({'|'.join(_TABLE_NAMES)})([\W_]*(part[\W_]*)?\d.*)?")
-_INVALID_REASONS = ["D", "U"]  # Any other text is an export's spelling of null.
 
 
 class _Concept(msgspec.Struct, rename="upper"):
@@ -49,15 +48,7 @@ class Vocabulary:
 
     def __init__(self, directory: Path | str) -> None:
         self._directory = Path(directory)
-        self._files = list_data_files(
-            [self._directory], lambda path: bool(_TABLE_FILE_NAME.fullmatch(_get_table_name(path)))
-        )
-        named_files = (it for it in self._files if _TABLE_FILE_NAME.fullmatch(_get_table_name(it)))
-        for path in (it for it in named_files if _get_table_name(it) not in _TABLE_NAMES):
-            raise ValueError(
-                f"{path} may be a part of a vocabulary table; name a part like "
-                "concept_ancestor.2.csv, and move any other version out of the directory"
-            )
+        self._files = list_table_files(self._directory, VOCABULARY_TABLES)
 
     def find_unknown_ids(self, concept_ids: Collection[int]) -> set[int]:
         return set(concept_ids) - _select_ids(self._concepts, 0, 0, concept_ids)
@@ -105,44 +96,21 @@ class Vocabulary:
 
     def _read_ids(self, table_name: str, id_names: list[str], **conditions: str) -> pa.Table:
         """Return the columns `id_names` of the rows that have the values in `conditions`."""
-        paths = [path for path in self._files if _get_table_name(path) == table_name]
-        if not paths:
+        if table_name not in self._files:
             raise ValueError(f"the vocabulary in {self._directory} has no table {table_name}")
-        names = [*id_names, *conditions]
         schema = pa.schema(dict.fromkeys(id_names, pa.int32()))
         tables = [schema.empty_table()]
-        for path in paths:
-            with path.open("rb") as file:
-                is_tab_separated = b"\t" in file.readline(1024)  # Athena's files quote no field.
-            options = LoadOptions(quoting="none" if is_tab_separated else None)
-            source = open_file(path, HeaderHints(names, True), None, options)
-            headers = {fold_name(header): header for header in source.column_names}
-            if missing := [name for name in names if name not in headers]:
-                raise ValueError(f"{path}: missing columns: {', '.join(missing)}")
-            for batch in source.read_batches([headers[name] for name in names]):
-                table = batch.table
+        for path in self._files[table_name]:
+            for columns in read_fields(path, [*id_names, *conditions], (), LoadOptions()):
+                table = pa.table(columns)
                 for name, value in conditions.items():
-                    texts = table[headers[name]].cast(pa.string()).fill_null("")
-                    texts = pc.utf8_upper(pc.utf8_trim_whitespace(texts))
+                    texts = pc.utf8_upper(parse_texts(table[name]))
                     if name == "invalid_reason":
-                        texts = pc.if_else(pc.is_in(texts, pa.array(_INVALID_REASONS)), texts, "")
+                        texts = pc.if_else(pc.is_in(texts, pa.array(INVALID_REASONS)), texts, "")
                     table = table.filter(pc.equal(texts, value.upper()))
-                ids = [_parse_ids(table[headers[it]], path, it) for it in id_names]
+                ids = [parse_ids(table[name], path, name) for name in id_names]
                 tables.append(pa.table(ids, id_names))
         return pa.concat_tables(tables)
-
-
-def _parse_ids(values: pa.ChunkedArray, path: Path, column_name: str) -> pa.ChunkedArray:
-    """pandas writes 4000000.0, and R writes 4e+06. Excel's 4.59E+07 has lost digits."""
-    with suppress(pa.ArrowInvalid):
-        return values.cast(pa.int32())
-    try:
-        is_rounded = pc.any(pc.match_substring(values.cast(pa.string()), "E")).as_py()
-        return (values if is_rounded else values.cast(pa.float64())).cast(pa.int32())
-    except pa.ArrowInvalid as error:
-        raise ValueError(
-            f"{path}, column {column_name!r}: export the ids as 32-bit integers ({error})"
-        ) from None
 
 
 def expand_concept_set(concept_set: Mapping[str, Any], vocabulary: Vocabulary) -> set[int]:
@@ -199,10 +167,6 @@ def _expand_items(items: list[_Item], vocabulary: Vocabulary) -> set[int]:
 
     target_ids = add_descendants([item for item in items if item.include_mapped])
     return add_descendants(items) | vocabulary.find_mapped_ids(target_ids)
-
-
-def _get_table_name(path: Path) -> str:
-    return path.name.partition(".")[0].lower()
 
 
 def _select_ids(

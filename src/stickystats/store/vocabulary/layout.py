@@ -9,7 +9,6 @@ A concept's index is its position in the order of (system, code).
 
 import hashlib
 import struct
-from collections.abc import Iterator
 from typing import BinaryIO, NamedTuple
 
 import msgspec
@@ -47,6 +46,7 @@ class ArrayLocation(msgspec.Struct, frozen=True, array_like=True):
 class Contents(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     first_indexes: dict[str, int]  # By system, ascending.
     kinds: list[ConceptKind]
+    has_mappings: bool  # Whether the source had a table of them.
     arrays: dict[str, ArrayLocation]
     expansion_block_count: int
     block_hashes: list[bytes]
@@ -93,12 +93,3 @@ def read_header(file: BinaryIO) -> Header:
         return Header(preamble + text, msgspec.json.decode(text, type=Contents))
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidVocabulary(f"the vocabulary's header is damaged: {error}") from None
-
-
-def iterate_valid_blocks(file: BinaryIO, header: Header, block_count: int) -> Iterator[bytes]:
-    """Yield the first `block_count` blocks, and stop before a missing or damaged one."""
-    file.seek(header.get_block_offset(0))
-    for block_index in range(block_count):
-        if not header.matches_block(block_index, block := file.read(BLOCK_SIZE_BYTES)):
-            return
-        yield block

@@ -2,19 +2,27 @@
 
 import mmap
 from collections.abc import Collection, Iterator
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.events.vocabulary import VocabularyUnavailable
-from stickystats.store.vocabulary.layout import ConceptKind, Header, read_header
+from stickystats.store.vocabulary.layout import ConceptKind, Header, InvalidVocabulary, read_header
 
 Indexes = npt.NDArray[np.uint32]
 
 _CODES_PER_CHUNK = 4096
+
+
+@lru_cache(maxsize=16)
+def _map_file(path: Path, inode: int) -> tuple[Header, mmap.mmap]:
+    """`inode` keeps a replaced file from matching the cached mapping."""
+    with path.open("rb") as file:
+        return read_header(file), mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
 
 class VocabularyFile:
@@ -30,12 +38,11 @@ class VocabularyFile:
     @cached_property
     def _content(self) -> tuple[Header, mmap.mmap]:
         try:
-            with self._path.open("rb") as file:
-                return read_header(file), mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-        except OSError as error:
+            return _map_file(self._path, self._path.stat().st_ino)
+        except (OSError, InvalidVocabulary) as error:
             raise VocabularyUnavailable(
-                f"vocabulary {self._path.name[:12]} is not on this replica yet: {error.strerror}"
-            ) from None
+                f"vocabulary {self._path.name[:12]} is not on this replica yet"
+            ) from error
 
     @property
     def header(self) -> Header:
@@ -91,6 +98,10 @@ class VocabularyFile:
         return self._iterate_related_codes("descendants", system, codes)
 
     def iterate_source_codes(self, system: str, codes: Collection[str]) -> Iterator[str]:
+        if not self.header.contents.has_mappings:
+            raise InvalidRequest(
+                "`mapped` needs a vocabulary that was built with the table concept_relationship"
+            )
         return self._iterate_related_codes("mapped_from", system, codes)
 
     def _iterate_related_codes(

@@ -1,0 +1,1 @@
+"""Reading exports in the OMOP common data model (CDM)."""

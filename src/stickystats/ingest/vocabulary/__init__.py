@@ -1,0 +1,1 @@
+"""Building a vocabulary file from an Athena download or a list of codes."""
