@@ -61,11 +61,11 @@ def compute_fingerprint(
     # With problems, the runs may lack columns, and only the keys remain to be checked.
     columns = [] if table.problems else sorted(table.schema.columns, key=lambda column: column.name)
     descriptions = [f"{column.name}:{column.type}:{column.scale}" for column in columns]
-    digest = hashlib.sha256(LABEL + _hash_strings(pa.array(descriptions, pa.string())))
+    digest = hashlib.sha256(LABEL + hash_strings(pa.array(descriptions, pa.string())))
     code_maps = {}
     for column in columns:
         if column.type == "codes":
-            digest.update(_hash_strings(pa.array(table.vocabularies[column.name], pa.string())))
+            digest.update(hash_strings(pa.array(table.vocabularies[column.name], pa.string())))
             code_maps[column.name] = _build_code_map(table, column.name)
     results = map_in_order(
         lambda partition: _hash_partition(table, columns, code_maps, partition),
@@ -88,7 +88,7 @@ def _hash_array(array: npt.NDArray[np.integer], dtype: str) -> bytes:
     return hashlib.sha256(np.ascontiguousarray(array, dtype).data).digest()
 
 
-def _hash_strings(strings: pa.Array) -> bytes:
+def hash_strings(strings: pa.Array) -> bytes:
     lengths, data = get_string_buffers(strings)
     return _hash_array(lengths, "<u4") + _hash_array(data, "u1")
 
@@ -110,7 +110,7 @@ def _hash_partition(
     batch = rows.take(order).to_batches()[0]
     run_indexes = np.repeat(np.arange(len(slices)), list(map(len, slices))).take(order.to_numpy())
 
-    digest = hashlib.sha256(_hash_strings(batch[KEY_COLUMN]))
+    digest = hashlib.sha256(hash_strings(batch[KEY_COLUMN]))
     for column in columns:
         array = batch[column.name]
         if column.type == "codes":

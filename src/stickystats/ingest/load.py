@@ -7,14 +7,18 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
+from stickystats.ingest.events.load import LoadedEvents, TableReport, load_events
 from stickystats.ingest.fingerprint import compute_fingerprint
-from stickystats.ingest.profiles import describe_values
-from stickystats.ingest.readers import open_sources
-from stickystats.ingest.table import NormalizedTable, build_table
+from stickystats.ingest.profiles import describe_events, describe_values
+from stickystats.ingest.readers import Inputs, open_inputs
+from stickystats.ingest.table import build_table
 from stickystats.protocol.source_file import SourceFile
 from stickystats.query.schema.model import Schema
 from stickystats.store.build.creation import create_store
+from stickystats.store.build.output import Array
 from stickystats.store.manifest import Manifest
 from stickystats.store.options import (
     LoadError,
@@ -36,6 +40,11 @@ class LoadReport(msgspec.Struct, frozen=True):
     rare_counts: dict[str, int]  # Per column with any: values loaded as its `rare_value`.
     # Per column, its range or its most common values. Only `validate_sources` computes these.
     profiles: dict[str, str] = {}
+    events: dict[str, TableReport] = {}  # Per event table that the snapshot has.
+    missing_tables: tuple[str, ...] = ()  # The other ones, sorted.
+    thinned_patient_count: int = 0
+    # Per event table and column, its null count and profile. Only `validate_sources` has these.
+    event_profiles: dict[str, dict[str, tuple[int, str]]] = {}
 
 
 def validate_sources(
@@ -46,16 +55,20 @@ def validate_sources(
     temporary_directory: Path | None = None,
 ) -> LoadReport:
     """Run every check of a load without writing a store. Raises LoadError."""
-    with _create_work_directory(temporary_directory) as work_directory:
-        table, report = _read_sources(
-            schema,
-            sources,
-            work_directory,
-            options or LoadOptions(),
-            on_progress or ignore_progress,
-        )
-        profiles = {column.name: describe_values(table, column) for column in schema.columns}
-        return msgspec.structs.replace(report, profiles=profiles)
+    options = options or LoadOptions()
+    with (
+        _create_work_directory(temporary_directory) as work_directory,
+        open_inputs(sources, schema, options, work_directory) as inputs,
+    ):
+        load = _Load(schema, inputs, work_directory, options, on_progress or ignore_progress)
+        event_profiles = {}
+        if schema.tables:
+            # As in a store, random positions give the partitions similar sizes.
+            positions = np.random.default_rng().permutation(load.table.row_count)
+            events = load.read_events(positions.astype(np.uint32))
+            event_profiles = {name: describe_events(events.tables[name]) for name in events.reports}
+        profiles = {column.name: describe_values(load.table, column) for column in schema.columns}
+        return replace(load.report, profiles=profiles, event_profiles=event_profiles)
 
 
 def load_snapshot(
@@ -71,17 +84,26 @@ def load_snapshot(
     if output_directory.exists() and any(output_directory.iterdir()):
         raise LoadError(f"output_directory {output_directory} is not empty")
     output_directory.parent.mkdir(parents=True, exist_ok=True)
-    with _create_work_directory(output_directory.parent) as work_directory:
-        table, report = _read_sources(schema, sources, work_directory, options, on_progress)
+    with (
+        _create_work_directory(output_directory.parent) as work_directory,
+        open_inputs(sources, schema, options, work_directory) as inputs,
+    ):
+        load = _Load(schema, inputs, work_directory, options, on_progress)
         store_directory = work_directory / "store"
         store_directory.mkdir(mode=0o700)
         manifest = create_store(
-            table, report.fingerprint, store_directory, work_directory, options, on_progress
+            load.table,
+            load.report.fingerprint,
+            store_directory,
+            work_directory,
+            options,
+            on_progress,
+            load.read_events if schema.tables else None,
         )
-        for run in table.runs:
+        for run in load.table.runs:
             run.verify_mapping()
         store_directory.rename(output_directory)
-    return manifest, report
+    return manifest, load.report
 
 
 @contextlib.contextmanager
@@ -94,27 +116,61 @@ def _create_work_directory(parent: Path | None) -> Iterator[Path]:
         raise LoadError(f"the load failed: {error}") from error
 
 
-def _read_sources(
-    schema: Schema,
-    paths: Sequence[Path],
-    work_directory: Path,
-    options: LoadOptions,
-    on_progress: ProgressCallback,
-) -> tuple[NormalizedTable, LoadReport]:
-    with open_sources(paths, schema, options, work_directory) as (sources, source_files):
-        table = build_table(schema, sources, work_directory, options, on_progress)
-        if SourceMonitor(source_files).check() is not False:
+class _Load:
+    """Reads the patients' table at once, and the events when the patients have positions."""
+
+    def __init__(
+        self,
+        schema: Schema,
+        inputs: Inputs,
+        work_directory: Path,
+        options: LoadOptions,
+        on_progress: ProgressCallback,
+    ) -> None:
+        self._inputs = inputs
+        self._work_directory = work_directory
+        self._options = options
+        self._on_progress = on_progress
+        self._monitor = SourceMonitor(inputs.source_files)
+        self.table = build_table(schema, inputs.sources, work_directory, options, on_progress)
+        self._check_sources()
+        fingerprint = compute_fingerprint(self.table, options.threads, on_progress)
+        invalid_counts = Counter(self.table.invalid_counts)
+        rare_counts = Counter(self.table.rare_counts)
+        for source in inputs.sources:
+            invalid_counts.update(source.get_invalid_counts())
+            rare_counts.update(source.get_rare_counts())
+            source.close()  # The later steps need a query's share of the memory limit.
+        self.report = LoadReport(
+            self.table.row_count,
+            fingerprint,
+            inputs.source_files,
+            self.table.null_counts,
+            dict(invalid_counts),
+            dict(rare_counts),
+        )
+
+    def read_events(self, positions: Array) -> LoadedEvents:
+        """Add the events to `report`, whose fingerprint then covers them."""
+        events = load_events(
+            self.table,
+            self.report.fingerprint,
+            positions,
+            self._inputs.event_sources,
+            self._work_directory,
+            self._options,
+            self._on_progress,
+        )
+        self._check_sources()
+        self.report = replace(
+            self.report,
+            fingerprint=events.fingerprint,
+            events=events.reports,
+            missing_tables=tuple(sorted(events.tables.keys() - events.reports.keys())),
+            thinned_patient_count=events.thinned_patient_count,
+        )
+        return events
+
+    def _check_sources(self) -> None:
+        if self._monitor.check() is not False:
             raise LoadError("a source file changed during the load; retry when it is complete")
-        fingerprint = compute_fingerprint(table, options.threads, on_progress)
-    invalid_counts, rare_counts = Counter(table.invalid_counts), Counter(table.rare_counts)
-    for source in sources:
-        invalid_counts.update(source.get_invalid_counts())
-        rare_counts.update(source.get_rare_counts())
-    return table, LoadReport(
-        table.row_count,
-        fingerprint,
-        source_files,
-        table.null_counts,
-        dict(invalid_counts),
-        dict(rare_counts),
-    )

@@ -5,7 +5,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
-from stickystats.ingest.formats.source import Source
+import numpy as np
+import numpy.typing as npt
+
+from stickystats.ingest.formats.source import Source, SourceBatch
 from stickystats.store.options import LoadError
 
 MAX_COUNTED_VALUES = 2_000
@@ -25,6 +28,17 @@ class Problem:
     # The first occurrence. Until `source` is set, `index` is a row's index in its batch.
     index: int | None = None
     source: Source | None = None
+    # The rows of the first occurrence's batch that are invalid because of it. None if omitting
+    # rows is no remedy, as for an ambiguous value.
+    invalid_rows: npt.NDArray[np.integer] | None = field(default=None, compare=False)
+
+
+def locate_problems(problems: Iterable[Problem], source: Source, batch: SourceBatch) -> None:
+    """Convert each problem's row index in `batch` to a record index in `source`."""
+    for problem in problems:
+        problem.source = source
+        if problem.index is not None:
+            problem.index = int(batch.record_indexes[problem.index])
 
 
 class ProblemLog(dict[tuple[str | None, str], Problem]):

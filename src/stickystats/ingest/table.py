@@ -16,7 +16,13 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
-from stickystats.ingest.problems import MAX_COUNTED_VALUES, Problem, ProblemLog, quote_value
+from stickystats.ingest.problems import (
+    MAX_COUNTED_VALUES,
+    Problem,
+    ProblemLog,
+    locate_problems,
+    quote_value,
+)
 from stickystats.ingest.values import codes, keys
 from stickystats.ingest.values.arrays import ColumnTypeError, compute_polynomial_hashes
 from stickystats.ingest.values.codes import CodesNormalizer
@@ -105,6 +111,11 @@ def get_partitions(key_array: pa.Array) -> npt.NDArray[np.uint8]:
     return (compute_polynomial_hashes(key_array, _PARTITION_MULTIPLIER) >> 25).astype(np.uint8)
 
 
+def declare_key(schema: Schema, options: LoadOptions) -> keys.KeyDeclaration:
+    default_pattern = "(?s).+" if options.is_rebinding else None
+    return keys.KeyDeclaration(schema.key, options.key_pattern or default_pattern)
+
+
 def build_table(
     schema: Schema,
     sources: Sequence[Source],
@@ -113,8 +124,7 @@ def build_table(
     on_progress: ProgressCallback,
 ) -> NormalizedTable:
     """Validate and normalise every row. Key uniqueness is checked with the fingerprint."""
-    default_pattern = "(?s).+" if options.is_rebinding else None
-    key = keys.KeyDeclaration(schema.key, options.key_pattern or default_pattern)
+    key = declare_key(schema, options)
     row_counts = [source.row_count for source in sources]
     total = None if None in row_counts else sum(filter(None, row_counts))
     null_counts = Counter({column.name: 0 for column in schema.columns})
@@ -185,6 +195,16 @@ def accept_rare_values(schema: Schema, problems: ProblemLog) -> dict[str, int]:
     """Apply `rare_outliers` and `rare_value`. Return the count of rare values per category."""
     _accept_rare_outliers(schema, problems)
     return _accept_rare_categories(schema, problems)
+
+
+def may_be_rare(schema: Schema, problem: Problem) -> bool:
+    """Return whether `accept_rare_values` decides on `problem`, by its final count."""
+    if not (problem.column_name and schema.has_column(problem.column_name)):
+        return False
+    column = schema.get_column(problem.column_name)
+    if column.rare_outliers:
+        return problem.kind.startswith(OUT_OF_RANGE)
+    return column.rare_value is not None and problem.kind == UNDECLARED_VALUE
 
 
 def _accept_rare_outliers(schema: Schema, problems: ProblemLog) -> None:
@@ -321,10 +341,7 @@ def _normalize_batch(task: _Task, schema: Schema, key: keys.KeyDeclaration, path
         problems += find_summary_problems(array, name, declared_values.get(name, ()), key_array)
     if task.limits_row_codes:
         problems += codes.find_oversized_rows(columns, schema.max_row_codes)
-    for problem in problems:
-        problem.source = task.source
-        if problem.index is not None:
-            problem.index = int(task.batch.record_indexes[problem.index])
+    locate_problems(problems, task.source, task.batch)
     if key_array.null_count == len(key_array):
         return _Result(None, columns, problems)
     batch = pa.record_batch(

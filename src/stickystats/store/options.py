@@ -18,6 +18,9 @@ class LoadError(ValueError):
 class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     """How to read the sources. Error messages name the command-line flag beside each field."""
 
+    event_paths: tuple[tuple[str, Path], ...] = ()  # --events, each a table's name and a path
+    missing_tables: tuple[str, ...] = ()  # --missing-table
+    invalid_events: Literal["error", "drop"] = "error"  # --invalid-events
     null_tokens: tuple[str, ...] = ()  # --null, each TOKEN or COLUMN=TOKEN
     exact_spelling_columns: tuple[str, ...] = ()  # --exact-spelling
     key_pattern: str | None = None  # --key-pattern
@@ -50,6 +53,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
             raise LoadError(f"--delimiter must be one ASCII character, not {self.delimiter!r}")
         for flag, value, choices in (
             ("--invalid", self.invalid, ("error", "null")),
+            ("--invalid-events", self.invalid_events, ("error", "drop")),
             ("--quoting", self.quoting, ("double", "none")),
             ("--decimal-separator", self.decimal_separator, (".", ",")),
             ("--date-order", self.date_order, ("dmy", "mdy", "ymd")),
@@ -65,7 +69,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
 class Progress(msgspec.Struct, frozen=True):
     """The position within one stage of a load. `total` is None when it is not known."""
 
-    stage: Literal["read", "fingerprint", "write"]
+    stage: Literal["read", "fingerprint", "write", "read_events", "sort_events", "write_events"]
     completed: int
     total: int | None
 

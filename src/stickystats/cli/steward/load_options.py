@@ -1,6 +1,7 @@
 """The options and progress bars shared by the commands that read a hospital's source files."""
 
 import functools
+import os
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -15,7 +16,14 @@ from stickystats.cli.common.signatures import Command, expand_parameters
 from stickystats.store.options import LoadOptions, Progress
 
 _DEFAULTS = LoadOptions()
-_STAGE_LABELS = {"read": "Validating", "fingerprint": "Fingerprinting", "write": "Building"}
+_STAGE_LABELS = {
+    "read": "Validating",
+    "fingerprint": "Fingerprinting",
+    "write": "Building",
+    "read_events": "Validating events",
+    "sort_events": "Sorting events",
+    "write_events": "Building events",
+}
 
 SourcePaths = Annotated[
     list[Path] | None,
@@ -30,11 +38,39 @@ class InvalidAction(StrEnum):
     NULL = "null"
 
 
+class InvalidEventAction(StrEnum):
+    ERROR = "error"
+    DROP = "drop"
+
+
+def _parse_event_path(argument: str) -> tuple[str, Path]:
+    name, _, path = argument.partition("=")
+    if not (name and path):
+        raise typer.BadParameter(f"expected NAME=PATH, got {argument!r}", param_hint="--events")
+    return name, Path(os.path.expanduser(path))  # Not every shell expands a tilde after `=`.
+
+
 def _create_option(flag: str, metavar: str | None, help_text: str) -> Any:
     return typer.Option(flag, metavar=metavar, help=help_text, rich_help_panel="Source files")
 
 
 def _create_load_options(
+    event_paths: Annotated[
+        list[str] | None,
+        _create_option("--events", "NAME=PATH", "An event table's file or directory. Repeatable."),
+    ] = None,
+    missing_tables: Annotated[
+        list[str] | None,
+        _create_option(
+            "--missing-table", "NAME", "An event table that the export lacks. Repeatable."
+        ),
+    ] = None,
+    invalid_events: Annotated[
+        InvalidEventAction,
+        _create_option(
+            "--invalid-events", None, "For events with an invalid value or an unknown key."
+        ),
+    ] = InvalidEventAction.ERROR,
     null_tokens: Annotated[
         list[str] | None,
         _create_option(
@@ -94,11 +130,14 @@ def _create_load_options(
 ) -> LoadOptions:
     fields: dict[str, Any] = {  # LoadOptions validates these.
         "invalid": invalid.value,
+        "invalid_events": invalid_events.value,
         "decimal_separator": decimal_separator,
         "quoting": quoting,
         "date_order": date_order,
     }
     return LoadOptions(
+        event_paths=tuple(map(_parse_event_path, event_paths or ())),
+        missing_tables=tuple(missing_tables or ()),
         null_tokens=tuple(null_tokens or ()),
         exact_spelling_columns=tuple(exact_spelling_columns or ()),
         key_pattern=key_pattern,
@@ -145,7 +184,9 @@ def add_load_options(command: Command) -> Command:
 def add_draft_options(command: Command) -> Command:
     """As `add_load_options`, but without `--inputs`, which `schema draft` defines as a flag."""
     factories = {"options": _create_load_options}
-    return expand_parameters(_unwind_on_signal()(command), factories, ["inputs_file"])
+    return expand_parameters(
+        _unwind_on_signal()(command), factories, ["inputs_file", "missing_tables", "invalid_events"]
+    )
 
 
 class ProgressBars:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
@@ -22,14 +22,16 @@ from stickystats.cli.steward import control as site_control
 from stickystats.cli.steward import joining as site_joining
 from stickystats.cli.steward.coordinator_timeout import tolerate_coordinator_timeout
 from stickystats.cli.steward.load_options import SourcePaths, add_load_options, show_progress
+from stickystats.cli.steward.load_report import (
+    print_event_counts,
+    print_load_warnings,
+    print_validation_report,
+)
 from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
 from stickystats.query.schema.model import load_schema
 from stickystats.steward import operations as steward
 from stickystats.steward.client import DEFAULT_TIMEOUT_S
 from stickystats.store.options import LoadOptions
-
-if TYPE_CHECKING:
-    from stickystats.ingest.load import LoadReport
 
 app = typer.Typer(
     help="Join a network, load data, set limits and audit a site.", no_args_is_help=True
@@ -95,7 +97,7 @@ def publish_snapshot(
             on_load_progress=progress.update_load,
             on_upload_progress=progress.update_upload,
         )
-    _warn_of_doubtful_values(publication.report)
+    print_load_warnings(publication.report)
     for replica, reason in publication.replicas_without_store.items():
         print_warning(f"{replica} will fetch the store from a peer later: {reason}")
     if len(publication.source_hosts) == 1 < publication.host_count:
@@ -107,6 +109,7 @@ def publish_snapshot(
     _warn_of_pending_erasures(publication.replicas_not_erased)
     verb = "Rebound" if publication.is_rebinding else "Published"
     print(f"{verb} snapshot {snapshot} of {dataset}: {publication.report.row_count:,} rows.")
+    print_event_counts(publication.report)
     if publication.current_snapshot != snapshot:
         print(
             "It serves pinned requests only, and the current snapshot is unchanged: "
@@ -152,7 +155,7 @@ def validate_sources(
             raise typer.BadParameter(
                 "expected either `SITE_DIRECTORY --dataset NAME PATH...` or `--schema FILE PATH...`"
             )
-    _print_load_report(report)
+    print_validation_report(report)
 
 
 @app.command("retire")
@@ -242,24 +245,3 @@ def _warn_of_pending_erasures(reasons: Mapping[str, str]) -> None:
         print_warning(f"{replica} may hold the retired rows: {reason}")
     if reasons:
         print_warning("the erasure is not confirmed by every replica; check with `site erasure`")
-
-
-def _warn_of_doubtful_values(report: "LoadReport") -> None:
-    for column, count in report.invalid_counts.items():
-        print_warning(f"column {column}: {count:,} invalid values were loaded as null")
-    if empty := [
-        name for name, count in report.null_counts.items() if count == report.row_count > 0
-    ]:
-        print_warning(f"no row has a value in these columns: {', '.join(empty)}")
-    for column, count in report.rare_counts.items():
-        print_warning(f"column {column}: {count:,} undeclared values were loaded as its rare_value")
-
-
-def _print_load_report(report: "LoadReport") -> None:
-    _warn_of_doubtful_values(report)
-    rows = [
-        [column, f"{count:,} ({count / max(1, report.row_count):.1%})", report.profiles[column]]
-        for column, count in report.null_counts.items()
-    ]
-    print_table(["column", "null or empty", "range or most common values"], rows, text_count=3)
-    print(f"\nValid: {report.row_count:,} rows.")

@@ -38,6 +38,9 @@ class Source(abc.ABC):
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         """Raises LoadError if the source is malformed."""
 
+    def close(self) -> None:  # noqa: B027
+        """Release the memory that reading needed. It may be called repeatedly."""
+
     def uses_decimal_point(self) -> bool:
         """Return whether the format implies a locale with decimal points."""
         return False

@@ -6,7 +6,7 @@ import itertools
 import os
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import TypeVar
@@ -87,8 +87,11 @@ class SqlSource(Source):
             }
         )
 
-    def execute_query(self) -> None:
-        """Read the inputs and start the query, which sets `column_names`."""
+    def execute_query(self, other_headers: Iterable[str] = ()) -> None:
+        """Read the inputs and start the query, which sets `column_names`.
+
+        `--null` may also name one of `other_headers`.
+        """
         self.read_inputs()
         if self._schema is not None:  # A draft validates later, with its schema.
             self._check_constants(self._schema)
@@ -96,7 +99,8 @@ class SqlSource(Source):
             self._create_views()
             self._call_interruptibly(self._execute_statements)
         key = self._schema.key if self._schema and self._tables is None else None
-        check_null_columns(self._options, [*self._list_input_headers(), *self.column_names], key)
+        headers = [*self._list_input_headers(), *self.column_names, *other_headers]
+        check_null_columns(self._options, headers, key)
 
     def read_inputs(self) -> None:
         """Raises InvalidSource for values outside their declarations, or another LoadError."""

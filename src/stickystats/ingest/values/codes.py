@@ -1,5 +1,6 @@
-"""Converting one codes column of a batch into its normalised form."""
+"""Converting one `codes` or `code` column of a batch into its normalised form."""
 
+import threading
 from collections import Counter
 from collections.abc import Iterable
 
@@ -157,6 +158,54 @@ class CodesNormalizer:
         lists = _build_sorted_lists(row_indexes, ids, len(array), len(vocabulary))
         empty_count = int(np.count_nonzero(pc.list_value_length(lists).to_numpy() == 0))
         return NormalizedColumn(lists, empty_count, invalid_count, vocabulary, problems)
+
+
+class CodeDictionary:
+    """Numbers codes from 1, in order of first appearance. The id 0 stands for null."""
+
+    def __init__(self) -> None:
+        self.ids: dict[str, int] = {}
+        self._lock = threading.Lock()
+
+    def add_code(self, code: str) -> int:
+        with self._lock:
+            return self.ids.setdefault(code, len(self.ids) + 1)
+
+
+class CodeNormalizer:
+    """Converts the batches of an event table's `code` column to the ids of `dictionary`."""
+
+    def __init__(
+        self,
+        column: Column,
+        conventions: Conventions,
+        options: LoadOptions,
+        cache_size: int,
+        dictionary: CodeDictionary,
+    ) -> None:
+        self._column = column
+        self._dictionary = dictionary
+        # A rebinding must drop the same events as the first load, so it is equally strict.
+        self._parser = CodeParser(column, conventions)
+        null_result = INVALID if options.invalid == "null" else ABSENT
+        self._lowest_result = null_result if column.nullable else 0
+        self._cache = ParseCache(self._parse_id, cache_size)
+
+    def normalize_array(self, array: pa.Array) -> NormalizedColumn:
+        texts, indexes = encode_dictionary(convert_numeric_codes(self._column, array))
+        ids = np.array([self._cache[text] for text in texts], np.int32).take(indexes)
+        rows = np.flatnonzero(ids < self._lowest_result)
+        problems = collect_problems(self._column, self._parse_id, texts, indexes[rows], rows)
+        null_count = int(np.count_nonzero(ids < 0))
+        invalid_count = int(np.count_nonzero(ids == INVALID))
+        result = pa.array(np.maximum(ids, 0))
+        return NormalizedColumn(result, null_count, invalid_count, [], problems)
+
+    def _parse_id(self, text: str) -> int | None:
+        if CODE_SEPARATOR in text:
+            raise AmbiguousValue("has several codes", "; export one event per code")
+        code = self._parser.parse_code(text)
+        return None if code is None else self._dictionary.add_code(code)
 
 
 def convert_numeric_codes(column: Column, array: pa.Array) -> pa.Array:

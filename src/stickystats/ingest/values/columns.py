@@ -91,6 +91,7 @@ def collect_problems(
 ) -> list[Problem]:
     """Group rejected values by kind. Each has an index into `texts` and the index of its row."""
     problems: dict[str, Problem] = {}
+    invalid_indexes: dict[str, list[int]] = {}  # Per kind, into `texts`.
     distinct, positions, counts = np.unique(text_indexes, return_index=True, return_counts=True)
     for index in np.argsort(positions).tolist():
         text, count = texts[distinct[index]].strip(), int(counts[index])
@@ -105,8 +106,12 @@ def collect_problems(
             problem = problems[error.kind] = Problem(column.name, error.kind, description)
             problem.index = int(row_indexes[positions[index]])
         problem.count += count
+        if not isinstance(error, AmbiguousValue):
+            invalid_indexes.setdefault(error.kind, []).append(distinct[index])
         if len(problem.value_counts) < MAX_COUNTED_VALUES:
             problem.value_counts[text] += count
+    for kind, indexes in invalid_indexes.items():
+        problems[kind].invalid_rows = row_indexes[np.isin(text_indexes, indexes)]
     return list(problems.values())
 
 

@@ -63,7 +63,7 @@ def get_null_tokens(options: LoadOptions, column_name: str, schema: Schema | Non
         token for column, token in arguments if column and is_same_name(column, column_name)
     )
     unqualified = frozenset(token for column, token in arguments if not column)
-    columns = schema.columns if schema and unqualified else ()
+    columns = schema.list_all_columns() if schema and unqualified else []
     candidates = [column for column in columns if column.nullable or column.type == "codes"]
     if [fold_name(column.name) for column in candidates] == [name] and not candidates[0].values:
         return NullTokens(qualified | unqualified)  # No other column can be meant.

@@ -79,9 +79,17 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         suggestion = suggest_name(name, (column.name for column in self.columns))
         raise InvalidRequest(f"unknown column {quote_input(name)}; {suggestion}")
 
+    def list_all_columns(self) -> list[Column]:
+        """Return the columns of the patients' table and of every event table."""
+        return list(chain(self.columns, *(table.columns for table in self.tables)))
+
     def find_table(self, name: str) -> EventTable | None:
         """Look up an event table, ignoring case."""
         return next((table for table in self.tables if table.name.lower() == name.lower()), None)
+
+    def select_table(self, table: EventTable) -> "Schema":
+        """Return the schema of a source of `table`: the key and the table's columns."""
+        return Schema(self.dataset, self.key, table.columns)
 
     def get_period_columns(self) -> dict[str, Column]:
         """Return the columns that `observation_periods` adds to every event."""
@@ -119,7 +127,7 @@ def parse_schema(toml_text: str) -> Schema:
     import tomllib
 
     schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal), is_encoded=False)
-    for column in chain(schema.columns, *(table.columns for table in schema.tables)):
+    for column in schema.list_all_columns():
         try:
             matches_pattern(column, "")  # Compiles the pattern.
         except InvalidSchema as error:

@@ -1,0 +1,175 @@
+"""Loading all event tables of a snapshot."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from stickystats.ingest.events.checks import Violation, find_overlaps, limit_events
+from stickystats.ingest.events.fingerprint import DIGEST_DTYPE, combine_digests, hash_patients
+from stickystats.ingest.events.partitions import choose_partitioning
+from stickystats.ingest.events.patients import PatientIndex
+from stickystats.ingest.events.reading import TableReader
+from stickystats.ingest.events.sorted_table import SortedEventTable
+from stickystats.ingest.formats.source import Source
+from stickystats.ingest.problems import InvalidSource, Problem, ProblemLog, quote_value
+from stickystats.ingest.table import NormalizedTable, declare_key
+from stickystats.query.schema.model import Schema
+from stickystats.store.build.output import Array
+from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
+from stickystats.store.parallel import map_in_order
+
+# The peak memory of a partition's sort is this many bytes and copies of its record per event.
+SORT_BYTES_PER_EVENT = 40
+SORT_RECORD_COPIES = 2
+
+
+class TableReport(msgspec.Struct, frozen=True):
+    """What a load found in one event table."""
+
+    event_count: int  # As stored.
+    dropped_count: int  # By `invalid_events="drop"`.
+    drop_causes: dict[str, int]  # An event can have several.
+    thinned_count: int  # The events that thinning removed.
+    invalid_counts: dict[str, int]  # As in LoadReport.
+    rare_counts: dict[str, int]
+    code_counts: dict[str, dict[str, int]]  # Per code column and code, before thinning.
+
+
+@dataclass(frozen=True)
+class LoadedEvents:
+    """Implements EventInput while the work directory exists."""
+
+    fingerprint: bytes
+    tables: dict[str, SortedEventTable]
+    reports: dict[str, TableReport]  # Without the missing tables.
+    thinned_patient_count: int
+
+
+def load_events(
+    rows: NormalizedTable,
+    row_fingerprint: bytes,
+    positions: Array,
+    sources: Mapping[str, Sequence[Source]],
+    work_directory: Path,
+    options: LoadOptions,
+    on_progress: ProgressCallback,
+) -> LoadedEvents:
+    """A table that `sources` lacks is missing from the snapshot. Raises LoadError or OSError."""
+    schema, partitioning = rows.schema, choose_partitioning(rows.row_count)
+    partition_rows, partition_count = partitioning
+    patients = PatientIndex(rows, positions, declare_key(schema, options))
+    readers = {
+        it.name: TableReader(schema, it, partitioning, work_directory / "read" / it.name, options)
+        for it in sorted(schema.tables, key=lambda table: table.name)
+    }
+    _read_tables(readers, sources, patients, on_progress)
+    _raise_read_problems(readers, options)
+    tables = {
+        name: SortedEventTable(reader, partitioning, work_directory / "sorted" / name)
+        for name, reader in readers.items()
+    }
+    results = map_in_order(
+        lambda index: _finish_partition(schema, tables, index, partition_rows),
+        range(partition_count),
+        _count_sort_threads(readers, options),
+    )
+    digests = np.empty((partition_count, partition_rows), DIGEST_DTYPE)
+    problems, thinned_patient_count = ProblemLog(), 0
+    for index, (partition_digests, thinned_count, violations) in enumerate(results):
+        digests[index] = partition_digests
+        thinned_patient_count += thinned_count
+        for item in violations:
+            key = patients.get_key(index * partition_rows + item.position)
+            description = f"the patient {quote_value(key)} {item.kind}: {item.detail}"
+            problems.add_problems([Problem(schema.key, item.kind, description, item.patient_count)])
+        on_progress(Progress("sort_events", index + 1, partition_count))
+    if problems:
+        raise InvalidSource(problems.values(), [])
+    fingerprint = combine_digests(
+        row_fingerprint,
+        tables.values(),
+        tables.keys() - sources.keys(),
+        digests.reshape(-1),
+        patients.sort_positions_by_key(),
+    )
+    reports = {name: _create_report(readers[name], tables[name]) for name in sources}
+    return LoadedEvents(fingerprint, tables, reports, thinned_patient_count)
+
+
+def _read_tables(
+    readers: dict[str, TableReader],
+    sources: Mapping[str, Sequence[Source]],
+    patients: PatientIndex,
+    on_progress: ProgressCallback,
+) -> None:
+    row_counts = [source.row_count for items in sources.values() for source in items]
+    total = None if None in row_counts else sum(filter(None, row_counts))
+    completed = 0
+    on_progress(Progress("read_events", 0, total))
+    for name, table_sources in sources.items():
+        for row_count in readers[name].read_sources(table_sources, patients):
+            completed += row_count
+            on_progress(Progress("read_events", completed, total))
+    on_progress(Progress("read_events", completed, completed))
+
+
+def _raise_read_problems(readers: dict[str, TableReader], options: LoadOptions) -> None:
+    problems: list[Problem] = []
+    advice = ""
+    for name, reader in readers.items():
+        problems += reader.problems.values()
+        if reader.invalid_events and options.invalid_events != "drop":
+            problems += reader.invalid_events.values()
+            advice = "To omit and count invalid events, pass --invalid-events drop."
+        elif reader.invalid_events and not (reader.problems or any(reader.files.record_counts)):
+            problems += reader.invalid_events.values()
+            advice = (
+                f"Every event of the table {name!r} is invalid. Correct its export, or pass "
+                f"--missing-table {name} instead."
+            )
+    if problems:
+        raise InvalidSource(problems, [], advice)
+
+
+def _count_sort_threads(readers: dict[str, TableReader], options: LoadOptions) -> int:
+    """Return how many of the largest partitions fit into half of the memory limit, at least 1."""
+    table_sizes_bytes = [
+        np.array(it.files.record_counts, np.int64)
+        * (SORT_BYTES_PER_EVENT + SORT_RECORD_COPIES * it.files.dtype.itemsize)
+        for it in readers.values()
+    ]
+    sizes_bytes = np.sort(np.sum(table_sizes_bytes, axis=0))[::-1][: options.threads]
+    if (required_bytes := sizes_bytes.max(initial=0)) > options.memory_limit_bytes:
+        raise LoadError(
+            f"sorting these events needs --memory-limit {(required_bytes >> 20) + 1} or more; "
+            "check that the export does not give one key to the events of many patients"
+        )
+    return max(1, int(np.sum(np.cumsum(sizes_bytes) <= options.memory_limit_bytes // 2)))
+
+
+def _finish_partition(
+    schema: Schema, tables: dict[str, SortedEventTable], index: int, patient_count: int
+) -> tuple[Array, int, list[Violation]]:
+    """Return the patients' digests, the number of patients thinned, and the failed checks."""
+    records = {name: table.sort_partition(index) for name, table in tables.items()}
+    thinned_count, violations = limit_events(schema, records, patient_count)
+    violations += find_overlaps(schema, records)
+    for name, table in tables.items():
+        table.files.append_records(index, records[name])
+    return hash_patients(list(records.values()), patient_count), thinned_count, violations
+
+
+def _create_report(reader: TableReader, table: SortedEventTable) -> TableReport:
+    valid_count = sum(reader.files.record_counts)
+    return TableReport(
+        table.event_count,
+        reader.row_count - valid_count,
+        {f"{name} {kind}": it.count for (name, kind), it in reader.invalid_events.items()},
+        valid_count - table.event_count,
+        dict(reader.invalid_counts),
+        reader.rare_counts,
+        table.code_counts,
+    )

@@ -1,0 +1,85 @@
+"""The join of events with the patients' table."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from stickystats.ingest.problems import MAX_COUNTED_VALUES, Problem, quote_value
+from stickystats.ingest.table import KEY_COLUMN, NormalizedTable
+from stickystats.ingest.values.arrays import compute_polynomial_hashes
+from stickystats.ingest.values.keys import KeyDeclaration, normalize_keys
+from stickystats.store.build.output import Array
+
+UNKNOWN_KEY = "is not in the patients' table"
+NO_POSITION = np.uint32(2**32 - 1)
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+class PatientIndex:
+    """Maps keys to store positions. Arrow's `index_in` would rebuild its hash table per batch."""
+
+    def __init__(self, table: NormalizedTable, positions: Array, key: KeyDeclaration) -> None:
+        chunks = [run.batch[KEY_COLUMN] for run in table.runs]
+        hashes = np.concatenate([np.empty(0, np.uint64), *map(_hash_keys, chunks)])
+        self._declaration = key
+        self._keys = pa.chunked_array(chunks, pa.string()).cast(pa.large_string()).combine_chunks()
+        self._positions = positions
+        self._rows_by_hash = np.argsort(hashes).astype(np.uint32)
+        self._sorted_hashes = hashes.take(self._rows_by_hash)
+
+    def get_key(self, position: int) -> str:
+        return str(self._keys[int(np.argmax(self._positions == position))].as_py())
+
+    def sort_positions_by_key(self) -> Array:
+        return self._positions.take(np.asarray(pc.sort_indices(self._keys), np.int64))
+
+    def join_keys(self, array: pa.Array) -> tuple[Array, list[Problem]]:
+        """Return each row's position, or NO_POSITION. Raises ColumnTypeError."""
+        if pa.types.is_integer(array.type) or array.type == pa.string():
+            # Most exports list a patient's events together.
+            runs = pc.run_end_encode(array)
+            lengths = np.diff(runs.run_ends.to_numpy(), prepend=0)
+            positions = np.repeat(self._find_positions(runs.values), lengths)
+        else:
+            positions = self._find_positions(array)
+        rows = np.flatnonzero(positions == NO_POSITION)
+        return positions, self._describe_keys(array.take(rows), rows) if len(rows) else []
+
+    def _find_positions(self, array: pa.Array) -> Array:
+        keys, _ = normalize_keys(array, self._declaration)
+        positions = np.full(len(keys), NO_POSITION)
+        hashes = _hash_keys(keys.drop_null())
+        order = np.argsort(hashes)  # Searches in ascending order stay in the cache.
+        rows, hashes = np.flatnonzero(keys.is_valid()).take(order), hashes.take(order)
+        slots = self._sorted_hashes.searchsorted(hashes)
+        while len(rows):  # It repeats only for keys whose hashes collide.
+            is_candidate = slots < len(self._sorted_hashes)
+            is_candidate[is_candidate] = (
+                self._sorted_hashes.take(slots[is_candidate]) == hashes[is_candidate]
+            )
+            rows, hashes, slots = rows[is_candidate], hashes[is_candidate], slots[is_candidate]
+            patients = self._rows_by_hash.take(slots)
+            is_equal = np.asarray(pc.equal(self._keys.take(patients), keys.take(rows)), np.bool_)
+            positions[rows[is_equal]] = self._positions.take(patients[is_equal])
+            rows, hashes, slots = rows[~is_equal], hashes[~is_equal], slots[~is_equal] + 1
+        return positions
+
+    def _describe_keys(self, array: pa.Array, rows: Array) -> list[Problem]:
+        """`array` has the keys that matched no patient, and `rows` their indexes in the batch."""
+        keys, problems = normalize_keys(array, self._declaration)
+        if len(unknown := keys.drop_null()):
+            description = f"the key {quote_value(unknown[0].as_py())} {UNKNOWN_KEY}"
+            problem = Problem(self._declaration.name, UNKNOWN_KEY, description, len(unknown))
+            values, counts = pc.value_counts(unknown)[:MAX_COUNTED_VALUES].flatten()
+            problem.value_counts.update(dict(zip(values.tolist(), counts.tolist(), strict=True)))
+            problem.index = pc.index(keys.is_valid(), True).as_py()
+            problems.append(problem)
+        for problem in problems:
+            problem.index, problem.invalid_rows = int(rows[problem.index]), rows
+        return problems
+
+
+def _hash_keys(keys: pa.Array) -> Array:
+    if not len(keys):
+        return np.empty(0, np.uint64)
+    return compute_polynomial_hashes(keys, _HASH_MULTIPLIER)

@@ -1,0 +1,197 @@
+"""The first pass over an event table: validate its sources, and partition the events."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+from stickystats.ingest.events.partitions import (
+    POSITION_FIELD,
+    PartitionedBatch,
+    PartitionFiles,
+    Partitioning,
+    partition_batch,
+)
+from stickystats.ingest.events.patients import PatientIndex
+from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
+from stickystats.ingest.problems import Problem, ProblemLog, locate_problems
+from stickystats.ingest.table import accept_rare_values, may_be_rare
+from stickystats.ingest.values.arrays import ColumnTypeError
+from stickystats.ingest.values.codes import CodeDictionary, CodeNormalizer
+from stickystats.ingest.values.columns import BYTES_PER_CACHED_VALUE, ScalarNormalizer
+from stickystats.ingest.values.conventions import infer_conventions
+from stickystats.ingest.values.parsing import Conventions
+from stickystats.query.schema.event_tables import EventTable
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.schema.units import format_units
+from stickystats.store.build.output import Array
+from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
+from stickystats.store.options import LoadError, LoadOptions
+from stickystats.store.parallel import map_in_order
+
+END_BEFORE_START = "is before the event's start"
+
+_Normalizer = ScalarNormalizer | CodeNormalizer
+
+
+@dataclass(frozen=True)
+class _Task:
+    source: Source
+    batch: SourceBatch
+    headers: dict[str, str]
+    normalizers: dict[str, _Normalizer]
+
+
+@dataclass
+class _Result:
+    row_count: int
+    problems: list[Problem] = field(default_factory=list)
+    invalid_counts: dict[str, int] = field(default_factory=dict)
+    code_counts: dict[str, Array] = field(default_factory=dict)
+    batch: PartitionedBatch | None = None  # None if a column is missing or unreadable.
+
+
+class TableReader:
+    """Writes the valid events of one table to `files`, with code ids of `dictionaries`."""
+
+    def __init__(
+        self,
+        schema: Schema,
+        table: EventTable,
+        partitioning: Partitioning,
+        directory: Path,
+        options: LoadOptions,
+    ) -> None:
+        self.table = table
+        self.dictionaries = {it.name: CodeDictionary() for it in table.columns if it.type == "code"}
+        fields = [
+            (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it))
+            for it in table.columns
+        ]
+        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields])
+        self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
+        self.row_count = 0  # Including invalid events.
+        self.problems = ProblemLog()  # Those that stop the load in any case.
+        self.invalid_events = ProblemLog()
+        self.invalid_counts: Counter[str] = Counter()
+        self.rare_counts: dict[str, int] = {}
+        # Per code column, the number of valid events with each id.
+        self.code_counts: dict[str, Array] = {it: np.zeros(1, np.int64) for it in self.dictionaries}
+        self._schema = schema
+        self._table_schema = schema.select_table(table)
+        self._partitioning = partitioning
+        self._options = options
+
+    def read_sources(self, sources: Sequence[Source], patients: PatientIndex) -> Iterator[int]:
+        """Yield the row count of each batch."""
+        options = self._options
+        pending: list[PartitionedBatch] = []
+        pending_bytes = 0
+        tasks = self._iterate_tasks(sources)
+        for result in map_in_order(
+            lambda task: self._convert_batch(task, patients), tasks, options.threads
+        ):
+            self._add_counts(result)
+            if result.batch is not None:
+                pending.append(result.batch)
+                pending_bytes += len(result.batch.content)
+            if pending_bytes >= options.memory_limit_bytes // 8:
+                self.files.append_batches(pending, options.threads)
+                pending, pending_bytes = [], 0
+            yield result.row_count
+        self.files.append_batches(pending, options.threads)
+        self.rare_counts = accept_rare_values(self._table_schema, self.problems)
+
+    def _add_counts(self, result: _Result) -> None:
+        self.row_count += result.row_count
+        self.invalid_counts += Counter(result.invalid_counts)
+        for problem in result.problems:
+            log = self.problems if problem.invalid_rows is None else self.invalid_events
+            log.add_problems([problem])
+        for name, counts in result.code_counts.items():
+            shorter, longer = sorted((counts, self.code_counts[name]), key=len)
+            longer[: len(shorter)] += shorter
+            self.code_counts[name] = longer
+
+    def _iterate_tasks(self, sources: Sequence[Source]) -> Iterator[_Task]:
+        get_normalizer = cache(self._create_normalizer)  # Files share the parsed values.
+        for source in sources:
+            headers, errors = match_columns(source, get_required_names(self._table_schema))
+            try:
+                columns = {it: headers[it.name] for it in self.table.columns if it.name in headers}
+                conventions = infer_conventions(source, columns, self._schema, self._options)
+                normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
+                names = list(dict.fromkeys(headers.values()))
+                for batch in source.read_batches(names) if names else ():
+                    if batch.table.num_rows:
+                        yield _Task(source, batch, headers, normalizers)
+            except LoadError as error:
+                errors.append(str(error))
+            self.problems.add_problems(Problem(None, error, error) for error in errors)
+
+    def _create_normalizer(self, column: Column, conventions: Conventions) -> _Normalizer:
+        options = self._options
+        cache_bytes = options.memory_limit_bytes // 8 // len(self.table.columns)
+        cache_size = cache_bytes // BYTES_PER_CACHED_VALUE
+        if column.type == "code":
+            dictionary = self.dictionaries[column.name]
+            return CodeNormalizer(column, conventions, options, cache_size, dictionary)
+        return ScalarNormalizer(column, conventions, options.invalid == "null", cache_size)
+
+    def _convert_batch(self, task: _Task, patients: PatientIndex) -> _Result:
+        result = _Result(task.batch.table.num_rows)
+        columns = self._convert_columns(task, patients, result)
+        if columns.keys() >= {"start", "end"}:
+            result.problems += self._find_reversed_dates(columns)
+        is_valid = np.ones(result.row_count, np.bool_)
+        for problem in result.problems:
+            if may_be_rare(self._table_schema, problem):
+                problem.invalid_rows = None  # The rows stay, and the total count decides.
+            elif problem.invalid_rows is not None:
+                is_valid[problem.invalid_rows] = False
+        locate_problems(result.problems, task.source, task.batch)
+        if len(columns) <= len(self.table.columns):
+            return result
+        if not is_valid.all():
+            columns = {name: array[is_valid] for name, array in columns.items()}
+        result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
+        positions = columns.pop(self._schema.key)
+        result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
+        return result
+
+    def _convert_columns(
+        self, task: _Task, patients: PatientIndex, result: _Result
+    ) -> dict[str, Array]:
+        """Return the ordinals or code ids of each column, and the positions for the key."""
+        columns = {}
+        for name, header in task.headers.items():
+            array = task.batch.table[header].combine_chunks()
+            try:
+                if name == self._schema.key:
+                    columns[name], problems = patients.join_keys(array)
+                else:
+                    column = task.normalizers[name].normalize_array(array)
+                    columns[name], problems = column.array.to_numpy(), column.problems
+                    is_nullable = self._table_schema.get_column(name).nullable
+                    if is_nullable and self._options.invalid == "null":
+                        result.invalid_counts[name] = column.invalid_count
+            except ColumnTypeError as error:
+                problems = [Problem(name, "has an unsupported type", str(error))]
+            result.problems += problems
+        return columns
+
+    def _find_reversed_dates(self, columns: dict[str, Array]) -> list[Problem]:
+        start, end = map(self._table_schema.get_column, ("start", "end"))
+        starts, ends = (np.add(columns[it.name], it.minimum, dtype=np.int64) for it in (start, end))
+        is_reversed = ends < starts
+        for column in (start, end):
+            is_reversed &= columns[column.name] != get_null_ordinal(column)
+        if not len(rows := np.flatnonzero(is_reversed)):
+            return []
+        index = int(rows[0])
+        start_text, end_text = (format_units(int(it[index]), "date", 0) for it in (starts, ends))
+        text = f"{end_text} {END_BEFORE_START}, {start_text}"
+        return [Problem("end", END_BEFORE_START, text, len(rows), index=index, invalid_rows=rows)]
