@@ -32,7 +32,7 @@ def draft_schema(
     ] = False,
 ) -> None:
     """Print a schema to edit. Its bounds and category values become public."""
-    from stickystats.ingest.draft import inputs, schema
+    from stickystats.ingest.draft import events, inputs, schema
 
     sources = sources or []
     inputs_file = next((path for path in sources if path.suffix.lower() == ".toml"), None)
@@ -43,7 +43,10 @@ def draft_schema(
     if uses_inputs:
         options = msgspec.structs.replace(options, inputs_file=inputs_file)
         sources = [path for path in sources if path != inputs_file]
-    draft = schema.draft_schema(sources, options, dataset=dataset, key=key)
+    if options.event_paths:
+        draft = events.draft_event_schema(sources, options, dataset, key)
+    else:
+        draft = schema.draft_schema(sources, options, dataset=dataset, key=key)
     _print_draft(draft.text, draft.warnings)
     if draft.null_flags:
         print(f"note: load these sources with {draft.null_flags}", file=sys.stderr)

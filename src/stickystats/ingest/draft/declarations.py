@@ -59,7 +59,9 @@ def declare_codes(vocabulary: Collection[str], column_type: str = "codes") -> st
     return f"{declaration}  # No single code system fits. Give each system its own column."
 
 
-def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions) -> str:
+def declare_scalar(
+    counts: Counter[str], is_nullable: bool, options: LoadOptions, code_type: str = "codes"
+) -> str:
     """`counts` has no null value. Raises NoDeclaration."""
     words = Counter({text: n for text, n in counts.items() if not spelling.is_number_or_date(text)})
     if words and len(words) <= MAX_STRAY_WORD_SHARE * len(counts):
@@ -77,7 +79,7 @@ def declare_scalar(counts: Counter[str], is_nullable: bool, options: LoadOptions
     elif all(map(spelling.parse_number, counts)):
         return _format_fields([_declare_number(counts, options), _NULLABLE_FIELD])
     elif all(map(CODE_SYSTEMS["icd10"].normalize, counts)) and any("." in text for text in counts):
-        return declare_codes(counts)
+        return declare_codes(counts, code_type)
     else:
         fields = _declare_category(counts)
     return _format_fields([fields] + [_NULLABLE_FIELD] * is_nullable)

@@ -68,8 +68,16 @@ _Sample = list[dict[str, pa.Array]]  # Batches, by the columns' names in the dra
 @dataclass(frozen=True)
 class Draft:
     text: str
-    null_flags: str  # The `--null` options with which the sources load.
+    null_tokens: tuple[str, ...]  # The `--null` arguments with which the sources load.
     warnings: list[str]  # About the key, outliers and large rows. They may quote records.
+
+    @property
+    def null_flags(self) -> str:
+        return format_null_flags(self.null_tokens)
+
+
+def format_null_flags(tokens: Sequence[str]) -> str:
+    return " ".join(f"--null {quote_token(token)}" for token in tokens)
 
 
 @dataclass
@@ -203,7 +211,7 @@ def _format_draft(
 ) -> Draft:
     if all(line.startswith("#") for line in lines):
         raise LoadError("\n".join(["no column besides the key can be declared:", *lines]))
-    flags = " ".join(f"--null {quote_token(token)}" for token in tokens)
+    flags = format_null_flags(tokens)
     text = _HEADER + f"# Load with {flags}\n" * bool(flags)
     text += f"\ndataset = {quote_string(dataset)}\n"
     text += f"key = {quote_string(key_name)}  # Must identify a person.\n"
@@ -211,7 +219,7 @@ def _format_draft(
         warnings
     )
     warnings = warnings + [_LARGE_ROWS_WARNING] * has_large_rows
-    return Draft("\n".join([text, "[columns]", *lines, ""]), flags, warnings)
+    return Draft("\n".join([text, "[columns]", *lines, ""]), tuple(tokens), warnings)
 
 
 def _read_sample(sources: Sequence[Source]) -> _Sample:

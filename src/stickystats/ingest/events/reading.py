@@ -1,7 +1,7 @@
 """The first pass over an event table: validate its sources, and partition the events."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -30,8 +30,9 @@ from stickystats.query.schema.units import format_units
 from stickystats.store.build.output import Array
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
 from stickystats.store.options import LoadError, LoadOptions
-from stickystats.store.parallel import map_in_order
+from stickystats.store.parallel import interleave_iterators, map_in_order
 
+MEMORY_BYTES_PER_READER = 512 << 20
 END_BEFORE_START = "is before the event's start"
 
 _Normalizer = ScalarNormalizer | CodeNormalizer
@@ -80,6 +81,7 @@ class TableReader:
         self.rare_counts: dict[str, int] = {}
         # Per code column, the number of valid events with each id.
         self.code_counts: dict[str, Array] = {it: np.zeros(1, np.int64) for it in self.dictionaries}
+        self._source_errors: list[str] = []  # Reader threads append to it.
         self._schema = schema
         self._table_schema = schema.select_table(table)
         self._partitioning = partitioning
@@ -103,6 +105,7 @@ class TableReader:
                 pending, pending_bytes = [], 0
             yield result.row_count
         self.files.append_batches(pending, options.threads)
+        self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
         self.rare_counts = accept_rare_values(self._table_schema, self.problems)
 
     def _add_counts(self, result: _Result) -> None:
@@ -117,20 +120,30 @@ class TableReader:
             self.code_counts[name] = longer
 
     def _iterate_tasks(self, sources: Sequence[Source]) -> Iterator[_Task]:
-        get_normalizer = cache(self._create_normalizer)  # Files share the parsed values.
+        options = self._options
+        max_reader_count = options.memory_limit_bytes // MEMORY_BYTES_PER_READER
+        reader_count = max(1, min(len(sources), options.threads, max_reader_count))
         for source in sources:
-            headers, errors = match_columns(source, get_required_names(self._table_schema))
-            try:
-                columns = {it: headers[it.name] for it in self.table.columns if it.name in headers}
-                conventions = infer_conventions(source, columns, self._schema, self._options)
-                normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
-                names = list(dict.fromkeys(headers.values()))
-                for batch in source.read_batches(names) if names else ():
-                    if batch.table.num_rows:
-                        yield _Task(source, batch, headers, normalizers)
-            except LoadError as error:
-                errors.append(str(error))
-            self.problems.add_problems(Problem(None, error, error) for error in errors)
+            source.reader_count = reader_count
+        get_normalizer = cache(self._create_normalizer)  # Files share the parsed values.
+        iterators = (self._read_source(source, get_normalizer) for source in sources)
+        return interleave_iterators(iterators, reader_count)
+
+    def _read_source(
+        self, source: Source, get_normalizer: Callable[[Column, Conventions], _Normalizer]
+    ) -> Iterator[_Task]:
+        headers, errors = match_columns(source, get_required_names(self._table_schema))
+        try:
+            columns = {it: headers[it.name] for it in self.table.columns if it.name in headers}
+            conventions = infer_conventions(source, columns, self._schema, self._options)
+            normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
+            names = list(dict.fromkeys(headers.values()))
+            for batch in source.read_batches(names) if names else ():
+                if batch.table.num_rows:
+                    yield _Task(source, batch, headers, normalizers)
+        except LoadError as error:
+            errors.append(str(error))
+        self._source_errors += errors
 
     def _create_normalizer(self, column: Column, conventions: Conventions) -> _Normalizer:
         options = self._options

@@ -156,7 +156,7 @@ class CsvSource(Source):
             stream,
             pyarrow.csv.ReadOptions(
                 use_threads=False,
-                block_size=max(1 << 20, min(MAX_BLOCK_BYTES, block_bytes)),
+                block_size=max(1 << 20, min(MAX_BLOCK_BYTES // self.reader_count, block_bytes)),
                 skip_rows=self._header_line,
                 column_names=names,
                 encoding=self._arrow_encoding,

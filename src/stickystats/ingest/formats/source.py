@@ -33,6 +33,7 @@ class Source(abc.ABC):
     name: str
     column_names: list[str]
     row_count: int | None = None  # If known before reading.
+    reader_count = 1  # The sources that are read at once, and share the memory for read-ahead.
 
     @abc.abstractmethod
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:

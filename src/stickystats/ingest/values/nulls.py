@@ -81,6 +81,11 @@ def check_null_columns(options: LoadOptions, column_names: Iterable[str], key: s
             raise LoadError(f"--null {argument!r}: no source has a column {name!r}")
 
 
+def get_token_column(argument: str) -> str:
+    """Return the column that a `--null` argument names, or an empty string."""
+    return _split_argument(argument)[0]
+
+
 @cache
 def _split_argument(argument: str) -> tuple[str, str]:
     """Return the column name, which is empty if there is none, and the token."""
