@@ -24,6 +24,7 @@ COMMAND_MODULES = {
     "certificates": "operator.certificates",
     "analyst": "operator.analysts",
     "derive": "analyst.derive",
+    "cohort": "analyst.cohort",
 }
 # The commands of these modules are at the top level.
 TOP_LEVEL_MODULES = ("analyst.requests", "analyst.releases", "demo")

@@ -3,20 +3,22 @@
 from dataclasses import dataclass, replace
 from typing import Annotated, Literal
 
-import msgspec
 import typer
 
+from stickystats.cli.analyst.cohort import DefinitionOptions, parse_named_list
+from stickystats.cli.analyst.request_file import decode_request_file
 from stickystats.cli.analyst.shared_options import Connection, Output, SitesOption
 from stickystats.cli.common.client_options import EXIT_REFUSED, ConfigOption, open_client
 from stickystats.cli.common.options import JsonOption
 from stickystats.cli.common.output import print_estimate, print_json, print_table
 from stickystats.cli.common.signatures import expand_option_groups
+from stickystats.client.cohorts import EventOptions
 from stickystats.client.columns import Value, format_value
-from stickystats.client.errors import InvalidRequest
 from stickystats.client.resources import DatasetSite
 from stickystats.client.statistics import (
     Axis,
     Cases,
+    Codes,
     Count,
     Edges,
     Histogram,
@@ -29,14 +31,6 @@ from stickystats.client.statistics import (
 app = typer.Typer()
 
 Dataset = Annotated[str, typer.Argument(help="The dataset's name.")]
-
-
-class _Request(msgspec.Struct, forbid_unknown_fields=True):
-    dataset: str
-    statistics: list[dict[str, object]]
-    snapshot: str | None = None
-    purpose: str | None = None
-    output: Literal["sites", "pooled"] | None = None
 
 
 @dataclass(frozen=True)
@@ -60,6 +54,10 @@ class _AxisOptions:
         list[str] | None,
         typer.Option(metavar="COLUMN[=EDGE,...]", help="An axis, such as sex or age=0,18,65,121."),
     ] = None
+    by_code: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=CODE,...", help="An axis on a defined code, with its cells."),
+    ] = None
     case: Annotated[
         list[str] | None,
         typer.Option(metavar="WHERE", help="One cell of a cases axis; repeatable."),
@@ -71,6 +69,7 @@ class _AxisOptions:
             column, separator, edges = text.partition("=")
             edge_list = [edge.strip() for edge in edges.split(",")]
             axes.append(Edges(column, edge_list) if separator else column)
+        axes += [Codes(*parse_named_list("--by-code", text)) for text in self.by_code or ()]
         if self.case:
             axes.append(Cases(self.case))
         return axes or None
@@ -97,6 +96,7 @@ class _RequestOptions:
 def _submit_request(
     dataset: str,
     statistics: list[Statistic],
+    events: EventOptions,
     options: _RequestOptions,
     output: Output,
     connection: Connection,
@@ -109,12 +109,19 @@ def _submit_request(
     with open_client(connection.config, connection.timeout_s) as client:
         if not options.is_estimate:
             release = client.release(
-                dataset, statistics, snapshot=options.snapshot, purpose=options.purpose, output=kind
+                dataset,
+                statistics,
+                snapshot=options.snapshot,
+                purpose=options.purpose,
+                output=kind,
+                **events,
             )
             output.write_release(release, options.include_sites)
             return
         client.purpose = options.purpose
-        estimate = client.estimate(dataset, statistics, snapshot=options.snapshot, output=kind)
+        estimate = client.estimate(
+            dataset, statistics, snapshot=options.snapshot, output=kind, **events
+        )
     (print_json if output.as_json else print_estimate)(estimate)
     if estimate.refusals:
         raise typer.Exit(EXIT_REFUSED)
@@ -125,12 +132,20 @@ def _submit_request(
 def request_count(
     dataset: Dataset,
     statistic: _StatisticOptions,
+    definitions: DefinitionOptions,
     options: _RequestOptions,
     output: Output,
     connection: Connection,
 ) -> None:
     """Count the rows that satisfy a condition."""
-    _submit_request(dataset, [Count(**statistic.get_fields())], options, output, connection)
+    _submit_request(
+        dataset,
+        [Count(**statistic.get_fields())],
+        definitions.get_fields(),
+        options,
+        output,
+        connection,
+    )
 
 
 @app.command("histogram")
@@ -139,16 +154,17 @@ def request_histogram(
     dataset: Dataset,
     axis_options: _AxisOptions,
     statistic: _StatisticOptions,
+    definitions: DefinitionOptions,
     options: _RequestOptions,
     output: Output,
     connection: Connection,
 ) -> None:
-    """Count rows per cell of up to three axes."""
+    """Count rows per cell of up to five axes."""
     axes = axis_options.parse_axes()
     if axes is None:
         raise typer.BadParameter("a histogram needs --by or --case")
     histogram = Histogram(axes, **statistic.get_fields())
-    _submit_request(dataset, [histogram], options, output, connection)
+    _submit_request(dataset, [histogram], definitions.get_fields(), options, output, connection)
 
 
 @app.command("variance", help="Estimate the variance of a column.")
@@ -157,7 +173,7 @@ def request_histogram(
 def request_moment(
     context: typer.Context,
     dataset: Dataset,
-    column: Annotated[str, typer.Argument(help="An integer or decimal column.")],
+    column: Annotated[str, typer.Argument(help="A numeric column or defined value.")],
     *,
     lower: Annotated[
         str | None, typer.Option(help="The lower clamp; default: the schema's.")
@@ -167,6 +183,7 @@ def request_moment(
     ] = None,
     axis_options: _AxisOptions,
     statistic: _StatisticOptions,
+    definitions: DefinitionOptions,
     expected_count: Annotated[
         int | None, typer.Option(help="The rows per cell that --margin should assume.")
     ] = None,
@@ -177,7 +194,7 @@ def request_moment(
     kind = Variance if context.command.name == "variance" else Mean
     fields: StatisticOptions = {**statistic.get_fields(), "expected_count": expected_count}
     moment = kind(column, lower, upper, axis_options.parse_axes(), **fields)
-    _submit_request(dataset, [moment], options, output, connection)
+    _submit_request(dataset, [moment], definitions.get_fields(), options, output, connection)
 
 
 @app.command("release")
@@ -191,19 +208,21 @@ def request_release(
     connection: Connection,
 ) -> None:
     """Request several statistics atomically, from a JSON file."""
-    try:
-        text = request_file.read().decode("utf-8-sig")
-        # Decimals stay text, so that no float touches a cost.
-        request = msgspec.json.Decoder(_Request, float_hook=str).decode(text)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InvalidRequest(f"the request file is invalid: {error}") from None
+    request = decode_request_file(request_file.read())
     options = replace(
         options,
         snapshot=request.snapshot if options.snapshot is None else options.snapshot,
         purpose=options.purpose or request.purpose,
         output_kind=options.output_kind or request.output,
     )
-    _submit_request(request.dataset, list(request.statistics), options, output, connection)
+    _submit_request(
+        request.dataset,
+        list(request.statistics),
+        request.event_options,
+        options,
+        output,
+        connection,
+    )
 
 
 @app.command("datasets")
@@ -217,11 +236,9 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
     for dataset in datasets:
         snapshot = dataset.snapshot or "not published by every site"
         print(format_value(f"{dataset.name}: snapshot {snapshot}"))
-        columns = [
-            f"{name} ({fields['system']})" if "system" in fields else name
-            for name, fields in dataset.schema["columns"].items()
-        ]
-        print(format_value(f"columns: {', '.join(columns)}"))
+        print(format_value(f"columns: {_describe_columns(dataset.schema['columns'])}"))
+        for name, columns in dataset.schema.get("events", {}).items():
+            print(format_value(f"event table {name}: {_describe_columns(columns)}"))
         header = [
             "site",
             "snapshot",
@@ -234,6 +251,13 @@ def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> N
         ]
         print_table(header, map(_describe_site, dataset.sites), text_count=3)
         print()
+
+
+def _describe_columns(columns: dict[str, dict[str, object]]) -> str:
+    return ", ".join(
+        f"{name} ({fields['system']})" if "system" in fields else name
+        for name, fields in columns.items()
+    )
 
 
 def _describe_site(site: DatasetSite) -> list[Value]:

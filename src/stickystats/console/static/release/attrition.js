@@ -8,7 +8,7 @@ import { getAxisName } from "./cells.js";
 import { explainValues, getQuantity } from "./quantity.js";
 
 export const hasAttrition = ({ definition, axes }) =>
-  definition.kind === "histogram" && axes.at(-1).column === null;
+  definition.kind === "histogram" && axes.filter(({ column }) => column === null).length === 1;
 
 export async function renderAttrition({ result: { definition, axes, pooled }, fetchIntervals }) {
   const quantity = getQuantity(definition);

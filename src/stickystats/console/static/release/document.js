@@ -4,10 +4,20 @@ import { yieldToBrowser } from "../ui/dom.js";
 
 const SITES_FORMAT = 1;
 export const POOLED_FORMAT = 2;
+const GRAPH = /(?<=,"graph":)\{.*?\}(?=,"types":\[)/gs;
+
+/** A definition is compact JSON whose only large numbers are in its graph: the next of `graphs`. */
+function encodeDefinition(definition, graphs) {
+  return JSON.stringify(definition).replace(GRAPH, (rounded) => {
+    const exact = graphs?.next().value?.[0] ?? rounded;
+    return JSON.stringify(JSON.parse(exact)) === rounded ? exact : rounded;
+  });
+}
 
 /**
  * Each `sums` stays text, such as "[[1,2],[3,4]]". Its integers can exceed a float's 53 bits, and
- * as arrays they would take most of the time to parse.
+ * as arrays they would take most of the time to parse. For the first reason, each result also gets
+ * `definitionText`, the definition's exact JSON.
  */
 export async function parseDocument(blob) {
   // A quote inside a JSON string is escaped, so this pattern cannot match in a label.
@@ -18,7 +28,10 @@ export async function parseDocument(blob) {
     const formats = `formats ${SITES_FORMAT} and ${POOLED_FORMAT}`;
     throw new Error(`The document has format ${release.format}; this console reads ${formats}.`);
   }
-  for (const { definition, pooled } of release.statistics) {
+  const graphs = text.includes(',"events":{') ? text.matchAll(GRAPH) : null;
+  for (const result of release.statistics) {
+    const { definition, pooled } = result;
+    result.definitionText = encodeDefinition(definition, graphs);
     if (definition.kind === "mean") widenIntervals(pooled, "mean", definition);
     if (definition.kind !== "variance") continue;
     widenIntervals(pooled, "variance", definition);

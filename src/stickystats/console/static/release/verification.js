@@ -50,9 +50,8 @@ async function checkIdentities(release, { dataset, lineage, version, members }) 
   const rosterId = await hashFields("roster", dataset, lineageBytes, `${version}`, ...memberFields);
   const snapshots = release.sites.map(({ snapshot }) => snapshot);
   const snapshotId = await hashFields("network-snapshot", rosterId, lineageBytes, ...snapshots);
-  // A definition is compact JSON whose decimals are strings, so it encodes to the same bytes again.
   const statisticIds = await Promise.all(
-    release.statistics.map(({ definition }) => hashFields("statistic", JSON.stringify(definition))),
+    release.statistics.map(({ definitionText }) => hashFields("statistic", definitionText)),
   );
   const expectedFields = {
     dataset,

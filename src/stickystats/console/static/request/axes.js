@@ -6,7 +6,7 @@ import { getTicks } from "../ui/format.js";
 import { getColumnNames } from "./columns.js";
 import { rewordMessage, splitLocation } from "./messages.js";
 
-const MAX_AXES = 3;
+const MAX_AXES = 5;
 const CASES = ""; // No column has the empty name.
 
 const splitText = (text, separator) =>

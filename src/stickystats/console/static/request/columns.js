@@ -25,7 +25,12 @@ function suggestCondition(name, column) {
   return `${identifier} >= ${column.type === "date" ? `'${column.min}'` : column.min}`;
 }
 
-export function createColumnsCard(columns, onSelect) {
+function renderEventTable([name, columns]) {
+  const description = createElement("span.hint", {}, ` events: ${Object.keys(columns).join(", ")}`);
+  return createElement("p", {}, createElement("code", {}, name), description);
+}
+
+export function createColumnsCard(columns, onSelect, events = {}) {
   const items = Object.entries(columns).map(([name, column]) =>
     createButton(
       [createElement("code", {}, name), createElement("span.hint", {}, describeColumn(column))],
@@ -34,5 +39,6 @@ export function createColumnsCard(columns, onSelect) {
     ),
   );
   const hint = createHint("Select a column to add a condition to the filter.");
-  return createCard("Columns", hint, createElement("div.columns", {}, items));
+  const tables = Object.entries(events).map(renderEventTable);
+  return createCard("Columns", hint, createElement("div.columns", {}, items), tables);
 }

@@ -20,7 +20,8 @@ export function saveDraft(analyst, dataset, draft) {
 }
 
 /** Converts a body of `GET /v1/releases/ID/request`. */
-export function convertToDraft({ output, statistics }) {
+export function convertToDraft({ output, statistics, define }) {
+  if (define) throw new Error("The console cannot edit definitions yet; use the Python client.");
   const convertStatistic = ({ by = [], rho, epsilon, ...fields }) => ({
     ...fields,
     accuracy: rho ? "rho" : "epsilon",

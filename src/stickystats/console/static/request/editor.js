@@ -73,9 +73,9 @@ export class RequestEditor {
       this.#status,
       createElement("details", {}, summary, this.#requestText),
     );
-    const columnsCard = createColumnsCard(this.#context.dataset.schema.columns, (text) =>
-      this.#statistics.appendCondition(text),
-    );
+    const { columns, events } = this.#context.dataset.schema;
+    const appendCondition = (text) => this.#statistics.appendCondition(text);
+    const columnsCard = createColumnsCard(columns, appendCondition, events);
     const onsubmit = (event) => {
       event.preventDefault();
       // Some browsers submit a form on Enter in a list, where it only means "choose this".

@@ -11,7 +11,6 @@ const REWORDINGS = [
   [/^.* needs `edges`.*; /s, "enter at least two edges, separated by commas; "],
   [/^`cases` must be .*/s, "enter at least one condition, one per line"],
   [/^a histogram needs at least one axis.*/s, "add an axis, or choose the kind Count"],
-  [/^`by` takes at most one cases axis.*/s, "only one axis can have cases; remove the other"],
   [/appears twice in `by`/, "is on two axes; remove one"],
   [/^the margin of a \w+ needs `expected_count`.*/s, "enter the rows that you expect in a cell"],
   [/for expected_count=(\d+)/, "for $1 rows per cell; enter a larger margin"],

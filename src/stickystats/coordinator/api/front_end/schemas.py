@@ -71,11 +71,22 @@ _REQUEST_SCHEMAS = {
             "snapshot": ID,
             "purpose": STRING | {"maxLength": limits.MAX_PURPOSE_LENGTH},
             "output": {"enum": ["sites", "pooled"]},
+            "code_sets": create_map(get_reference("CodeSet")),
+            "define": _add_description(
+                create_map(STRING), "Expressions by name. Each may use earlier ones."
+            ),
         },
         dataset=STRING,
         statistics=create_array(
             get_reference("Statistic"), minItems=1, maxItems=limits.MAX_STATISTICS
         ),
+    ),
+    "CodeSet": _create_request_object(
+        {
+            **dict.fromkeys(("codes", "descendants"), _STRINGS),
+            **dict.fromkeys(("mapped", "exclude"), get_reference("CodeSet")),
+            "allow_unknown": _add_description(BOOLEAN, "Not in a nested set."),
+        }
     ),
     "Statistic": _add_description(
         _create_request_object(
@@ -93,7 +104,13 @@ _REQUEST_SCHEMAS = {
     ),
     "Axis": {
         "oneOf": [
-            _create_request_object({"edges": create_array(_DECIMAL, minItems=2)}, column=STRING),
+            _create_request_object(
+                {
+                    "edges": create_array(_DECIMAL, minItems=2),
+                    "values": create_array(STRING, minItems=1, maxItems=limits.MAX_AXIS_CODES),
+                },
+                column=STRING,
+            ),
             _create_request_object(
                 {}, cases=create_array(STRING, minItems=1, maxItems=limits.MAX_CASES)
             ),
