@@ -2,6 +2,7 @@
 
 from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadOptions
+from tests.support.network import run_command
 
 DATE = 'type = "date", min = 1990-01-01, max = 2030-12-31'
 SCHEMA_TEXT = f"""
@@ -42,3 +43,9 @@ def write_export(directory, texts=None, **options):
 
 def list_arguments(paths, options):
     return [*map(str, paths), *(f"--events={name}={path}" for name, path in options.event_paths)]
+
+
+def publish_export(network, site, snapshot, directory, texts=None, *flags, check=True):
+    command = ["site", "publish", network.directory / site, "--dataset=clinical", "--yes"]
+    sources = list_arguments(*write_export(directory, texts))
+    return run_command(*command, f"--snapshot={snapshot}", *sources, *flags, check=check)
