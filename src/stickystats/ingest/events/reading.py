@@ -1,5 +1,6 @@
 """The first pass over an event table: validate its sources, and partition the events."""
 
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -82,6 +83,7 @@ class TableReader:
         # Per code column, the number of valid events with each id.
         self.code_counts: dict[str, Array] = {it: np.zeros(1, np.int64) for it in self.dictionaries}
         self._source_errors: list[str] = []  # Reader threads append to it.
+        self._normalizer_lock = threading.Lock()  # `cache` alone allows concurrent duplicates.
         self._schema = schema
         self._table_schema = schema.select_table(table)
         self._partitioning = partitioning
@@ -122,7 +124,9 @@ class TableReader:
     def _iterate_tasks(self, sources: Sequence[Source]) -> Iterator[_Task]:
         options = self._options
         max_reader_count = options.memory_limit_bytes // MEMORY_BYTES_PER_READER
-        reader_count = max(1, min(len(sources), options.threads, max_reader_count))
+        # A Parquet file, whose row count is known, already decodes its row groups in parallel.
+        stream_count = sum(source.row_count is None for source in sources)
+        reader_count = max(1, min(stream_count, options.threads, max_reader_count))
         for source in sources:
             source.reader_count = reader_count
         get_normalizer = cache(self._create_normalizer)  # Files share the parsed values.
@@ -136,7 +140,8 @@ class TableReader:
         try:
             columns = {it: headers[it.name] for it in self.table.columns if it.name in headers}
             conventions = infer_conventions(source, columns, self._schema, self._options)
-            normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
+            with self._normalizer_lock:
+                normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
             names = list(dict.fromkeys(headers.values()))
             for batch in source.read_batches(names) if names else ():
                 if batch.table.num_rows:

@@ -193,7 +193,7 @@ class CodeNormalizer:
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
         texts, indexes = encode_dictionary(convert_numeric_codes(self._column, array))
-        ids = np.array([self._cache[text] for text in texts], np.int32).take(indexes)
+        ids = self._cache.parse_texts(texts).astype(np.int32).take(indexes)
         rows = np.flatnonzero(ids < self._lowest_result)
         problems = collect_problems(self._column, self._parse_id, texts, indexes[rows], rows)
         null_count = int(np.count_nonzero(ids < 0))

@@ -4,6 +4,7 @@ Python parses each distinct value once; everything per row is vectorised.
 """
 
 import difflib
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
@@ -67,6 +68,12 @@ class ParseCache(dict[str, Parsed | int], Generic[Parsed]):
     def __init__(self, parse_text: Callable[[str], Parsed | None], max_size: int) -> None:
         self._max_size = max_size
         self._parse_text = parse_text
+        self._lock = threading.Lock()
+
+    def parse_texts(self: "ParseCache[int]", texts: list[str]) -> Int64Array:
+        # Without the lock, threads parse the same new texts, and contend for the GIL.
+        with self._lock:
+            return np.fromiter(map(self.__getitem__, texts), np.int64, len(texts))
 
     def __missing__(self, text: str) -> Parsed | int:
         result: Parsed | int
@@ -230,7 +237,7 @@ class ScalarNormalizer:
 
     def _parse_distinct_values(self, array: pa.Array) -> Int64Array:
         texts, indexes = encode_dictionary(array)
-        return np.array([self._cache[text] for text in texts], np.int64).take(indexes)
+        return self._cache.parse_texts(texts).take(indexes)
 
     def _parse_ordinal(self, text: str) -> int | None:
         units = self._parser.parse_units(text)
