@@ -30,3 +30,11 @@ It covers the events after thinning: raising `max_events` changes it only if the
 | Parquet, grouped by patient | 100 million | 4.80 | 412 | 787 |
 | Parquet, random order | 25 million | 3.35 | 663 | 863 |
 | 3 CSV files, read in sequence | 20 million | 1.60 | 882 | 841 |
+| The same, read in parallel | 20 million | 1.79 | 1,122 | 913 |
+| The same, with a lock on each parse cache | 20 million | 2.25 | 1,024 | 930 |
+| Parquet, grouped, 4 files in parallel (removed) | 100 million | 3.97 | 423 | 1,121 |
+| Parquet, grouped, with the lock | 100 million | 5.34 | 385 | 792 |
+
+The last four ran under a sampling profiler, on a busy machine. I expected the single reader to limit CSV. Parallel
+readers gained only 7 to 12%: threads were parsing the same new codes, and RE2 releases the GIL for each. Python still
+looks up each batch's distinct values and hashes each patient, so the rate will not grow in proportion to threads.
