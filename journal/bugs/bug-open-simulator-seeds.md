@@ -1,26 +1,24 @@
 # Seeds that fail with epochs (open)
 
-Seeds 3,000,000 to 3,054,999 ran on 4c7a9f4c, and 28 failed. None has been traced. Each can be a bug, a documented limit
-that the model does not know, or an error of the model. Replay one with
-`python -m tests.simulation --first SEED --count 1`.
+The seeds are those of commit 10491d3c. Replay one with `python -m tests.simulation --first SEED --count 1`.
+[Another note](bug-drop-ends-lost-publication.md) has the lost releases, which are fixed.
 
-| Violation | Seeds | Common to their profiles |
+## Open
+
+Each needs a rollback of a site and one of the coordinator.
+
+| Seeds | Cause | Planned fix |
 |---|---|---|
-| A lost release stays a redirect | 3022487, 3026415, 3038174, 3039938 | A coordinator's rollback, and a drop |
-| A lost release stays refused | 3011663, 3018756, 3025940, 3026703, 3030687, 3031699, 3052042, 3053633, 3054903 | Old coordinator disks, and a drop |
-| A site can spend a lost charge again | 3004648, 3017422, 3047966 | Old disks at the coordinator and at a site |
-| A quota is charged too little | 3012421, 3031385, 3052443 | Rollbacks of the coordinator and of a site |
-| A quota is charged too much | 3010426 | Conflicting calls, and no rollback |
-| The model finds no request for a release | 3014227, 3039672, 3044607, 3047639 | Conflicting calls, a site's rollback, and a drop |
-| A site and the coordinator disagree on a charge | 3022499 | Conflicting calls, and both rollbacks |
-| A request that fits is refused for its budget | 3013566 | Old coordinator disks, and a drop |
-| A site serves a replaced snapshot | 3012390 | Two rollbacks of the coordinator |
-| `data_drift` has no cause in the model | 3017598 | No rollback |
+| 3004648, 3047966, 3058695 | A site can spend a lost charge again. It detects its rollback, the coordinator returns to old disks, and the steward restores from those before the epoch starts. `Resume` clears `missing_position`, so the new rollback id asks for no account. | `Resume` reopens the site's check of the coordinator. |
+| 3031385, 3052443 | A quota is too low. The repair charges a restored site's unsigned commit with no payer, although the log has its decision. | Take the payer from the open request. |
+| 3012421, 3066469, 3072383 | A quota is too low. Only one restored site reports the commit, which has no signature, so it is charged with no payer. A later confirmation finds the draw charged. | The history signs each release's payer, site, snapshot and definitions, and the restore stores that. |
 
-The first two rows resemble one traced bug, which `tests/simulation/test_open_seeds.py` shows. Old disks lose only a
-publication, so no site holds a later log position and no epoch starts. A drop then supersedes the attempt. A possible
-fix: when a dropped site settles as charged an attempt that was open at a cold start, repair that site. After a plain
-reboot, a redirect could then become a document.
+## Errors of the checker, fixed
 
-The quota model also accepts an abandoned pooled attempt as a draw's payer if it was abandoned before the publishing
-attempt was decided. That is looser than the rule, and could hide a quota charge that is too low.
+| Seeds | Error | New check |
+|---|---|---|
+| 3014227, 3039672, 3044607, 3047639 | It expected a repair only after a coordinator's rollback. A site's restore starts one too. | A release without a requester must come from a repair, and its attempt had conflicting calls or was open at a cold start. |
+| 3012390 | After two rollbacks it knew only the first backup's snapshots. | It uses each restored backup. |
+| 3010426 | When a draw's first payer ended uncharged, it expected the next decided attempt to pay. The first to be published does. | That attempt may pay, if it was decided while the first was open. |
+| 3013566 | The budget probe began before the cold start's check had ended. | It waits for that check. |
+| 3017598 | A slow host's true report of drift was logged after the source was restored, and refused a request at no cost. | A report that is logged during the request counts, if the source had changed since the last yes vote. |

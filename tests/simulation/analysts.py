@@ -423,7 +423,8 @@ class Analysts:
         A later yes vote shows that it has reported the restored source too.
         """
         start_ms = submission.started_ms
-        if self._world.profile.hides_sources:
+        # A slow host's check can also end after the source was restored.
+        if self._world.profile.hides_sources or site.drift_report_ms >= start_ms:
             intervals_ms = site.yes_vote_intervals_ms
             start_ms = max((first for first, last in intervals_ms if last < start_ms), default=0)
         return True in site.is_drifted.get_possible_values(start_ms)
@@ -465,7 +466,8 @@ class Analysts:
                 release_id in received_ids or get_requested_definitions(attempt) in ambiguous
             )
             # After conflicting calls, every site can have committed some attempt of a refused one.
-            is_requested |= bool(self._model.rollback_count) and (
-                attempt.call.attempt in self._model.conflicted_numbers
+            # After a cold start, the coordinator cannot tell whether it had published a release.
+            is_requested |= release_id in self._model.recovered_ids and attempt.call.attempt in (
+                self._model.conflicted_numbers | self._model.cold_start_numbers
             )
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

@@ -85,6 +85,8 @@ class LogObserver:
                 self._world.models[command.dataset].abandoned_ids.update(command.release_ids)
             case commands.RecordColdStart():
                 self._unreported_sites = set(state.sites)
+                for request in state.requests.values():
+                    self._world.models[request.dataset].cold_start_numbers.add(request.attempt)
             case commands.ConfirmSite() if command.fence_id == state.fence_id:
                 self._unreported_sites.discard(command.site)
             case commands.ConfirmSites():

@@ -31,6 +31,8 @@ LOG_ATTRIBUTE_NAMES = (
     "withdrawn_numbers",
     "interrupted_ids",
     "abandoned_ids",
+    "cold_start_numbers",
+    "recovered_ids",
     "releases",
     "schema_version",
 )
@@ -48,6 +50,7 @@ class AttemptModel:
     in_doubt_sites: set = field(default_factory=set)
     is_decided: bool = False  # Its votes were logged, even if a rollback has lost that entry.
     published_sites: set = field(default_factory=set)  # Of its document or its successor's.
+    earlier_numbers: set = field(default_factory=set)  # Decided and open at its decision.
     may_cost_no_quota: bool = False
     is_quota_exempt: bool = False  # It is pooled, and the operator abandoned it.
     is_commit_sent: bool = False
@@ -92,9 +95,12 @@ class Model:
         self.withdrawn_numbers = set()  # A drop or an epoch aborts them.
         self.interrupted_ids = set()  # Of the requests that were open when an epoch started.
         self.abandoned_ids = set()  # Of the releases that the operator has abandoned.
+        self.cold_start_numbers = set()  # Of the attempts that were open at a cold start.
+        self.recovered_ids = set()  # Of the releases that a repair has published.
         self.schema_version = self.restored_schema_version = 1  # In that log, and in its backup.
         self.rollback_count = 0  # Of the coordinator.
         self.backup_ms = self.rollback_ms = inf  # Of the coordinator.
+        self.backup_times_ms = []  # Of each backup that the coordinator has returned to.
         self.lost_roster_version = 0  # Of the roster that was active at its rollback.
         self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
         self.unit = unit
@@ -144,6 +150,7 @@ class Model:
         vars(self).update({name: copy.copy(value) for name, value in attributes.items()})
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         self.rollback_count += 1
+        self.backup_times_ms.append(backup_ms)
         self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
         for attempt in self.attempts.values():
             attempt.is_quota_exempt = False
@@ -171,7 +178,8 @@ class Model:
         """
         values = setting.get_possible_values(start_ms, "acknowledged_ms")
         if start_ms < site.reported_ms:
-            values += setting.list_values_at(self.backup_ms)
+            for backup_ms in self.backup_times_ms:
+                values += setting.list_values_at(backup_ms)
         return values
 
     def _get_dropped_sites(self, roster):
@@ -200,6 +208,8 @@ class Model:
         attempt = self.attempts[number]
         require(attempt.is_unanimous(), f"P6: attempt {number} was decided without every yes")
         attempt.is_decided = True
+        if number not in self.decided_numbers:
+            attempt.earlier_numbers |= self.decided_numbers - self.closed_numbers
         self.decided_numbers.add(number)
         self._record_payer(attempt, attempt.snapshots)
 
@@ -443,6 +453,7 @@ class Model:
             require(is_committed, f"P1: a release was recovered that {name} had not committed")
         self._record_release(attempt, stored_document)
         self.closed_numbers.update(item.call.attempt for item in attempts)
+        self.recovered_ids.add(release_id)
         self._counters["release recovered"] += 1
 
     def _record_release(self, attempt, stored_document):
@@ -458,7 +469,9 @@ class Model:
         for item in self._list_chain(attempt):
             item.published_sites.update(attempt.snapshots)
         for name in attempt.snapshots:
-            self.check_charges(name, draws := attempt.get_draws(name))
+            site, draws = self.sites[name], attempt.get_draws(name)
+            site.charging_attempts |= dict.fromkeys(draws - site.recorded_draws, attempt)
+            self.check_charges(name, draws)
             self._counters["draw restricted"] += any(x not in call.definitions for _, x in draws)
 
     def check_charges(self, name, draws):

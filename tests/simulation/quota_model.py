@@ -16,6 +16,11 @@ def list_possible_payers(name, site, draw):
             payers.add(NO_PAYER)
         elif name in attempt.published_sites and draw not in site.unrecoverable_draws:
             break
+        # Every attempt that names this one as its payer has reserved the draw, in case it ends.
+        charging = site.charging_attempts.get(draw)
+        is_named = charging and attempt.call.attempt in charging.earlier_numbers
+        if is_named and name not in attempt.published_sites:
+            payers.add(charging.call.analyst)
     return payers
 
 

@@ -65,6 +65,7 @@ class SiteModel:
         self.snapshot = Setting("s0")
         self.schema_versions = {"s0": 1}  # By snapshot id.
         self.is_drifted = Setting(False)
+        self.drift_report_ms = -inf  # When the site last logged a host's report of drift.
         self.is_retired = defaultdict(lambda: Setting(False))
         self.yes_vote_intervals_ms = []  # From the start of an attempt to the site's first yes.
         self.voted_draws = set()  # Of the attempts that were sent to the site.
@@ -72,6 +73,7 @@ class SiteModel:
         self.first_sent_ms = {}  # By such a draw.
         self.recorded_draws = set()  # The coordinator's log charged them.
         self.decided_attempts = defaultdict(list)  # By draw, in order, until it is recorded.
+        self.charging_attempts = {}  # By draw: the attempt whose publication recorded it.
         self.unrecoverable_draws = set()  # The site and the coordinator both lost their charge.
         self.has_double_rollback = False  # The coordinator was rolled back too.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.

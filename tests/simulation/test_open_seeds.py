@@ -1,10 +1,10 @@
-"""Seeds that show an open bug. The README lists each."""
+"""Seeds that show an open bug. journal/bugs/bug-open-simulator-seeds.md has the causes."""
 
 import pytest
 
 from tests.simulation.test_simulation import run_passing_seeds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site holds a later log position")
-def test_release_whose_publication_alone_was_lost_survives_a_drop():
-    run_passing_seeds([1140, 1161, 1277], "coordinator_twice_drops")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored commit has no decision")
+def test_commit_that_only_a_restored_site_reports_costs_quota():
+    run_passing_seeds([3012421, 3066469, 3072383], "swarm")

@@ -11,6 +11,7 @@ check stays open as `nonmember_check`, and rebooted sites keep their own checks 
 
 from collections.abc import Callable
 
+from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.commands import (
     ChangeRoster,
     Command,
@@ -35,6 +36,16 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
         state.cold_start = ColdStart(entry.cold_start_id, [])
     state.cold_start.cold_start_id = entry.cold_start_id
     state.cold_start.unchecked_sites = list(state.sites)
+
+
+def reopen_attempts(state: CoordinatorState, archive: Archive) -> None:
+    """Record the open attempts now: a drop can end them before any site reveals a rollback.
+
+    Of the earlier records, a repair still needs only those of attempts that a drop has ended.
+    """
+    numbers = filter(archive.has_unsettled_attempt, state.reopened_attempts)
+    state.reopened_attempts = dict.fromkeys(numbers)
+    state.record_reopened_attempts()
 
 
 def list_skipped_sites(state: CoordinatorState, command: Command) -> list[str]:

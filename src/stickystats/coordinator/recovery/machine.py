@@ -3,7 +3,11 @@
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.recovery import cold_start, epoch, suspension
 from stickystats.coordinator.recovery.positions import LogPositions
-from stickystats.coordinator.recovery.repair.entries import copy_releases, finish_repair
+from stickystats.coordinator.recovery.repair.entries import (
+    copy_releases,
+    finish_repair,
+    request_repair,
+)
 from stickystats.coordinator.recovery.repair.registry import (
     apply_registry_command,
     check_new_columns,
@@ -43,6 +47,10 @@ class RecoveryMachine(CoordinatorMachine):
                     legacy_rollback.record_cold_start(state)
                 else:
                     self.positions.start_fence(entry.cold_start_id)
+                    cold_start.reopen_attempts(state, self.archive)
+            case commands.SettleAttempts() if state.rules_version >= 2:
+                request_repair(state, entry)
+                super()._apply_entry(entry)
             case commands.StartEpoch():
                 # The test runs in the log too, because a deposed leader lacks the latest position.
                 if self.positions.reveals_rollback(entry.lost_position):

@@ -87,9 +87,12 @@ class CommitReader:
             # The sites' pages have mostly the same ids, so each is looked up once.
             ids = {event.release_id for page in pages.values() for event in page.events}
             lost_ids = {key for key in ids if not isinstance(self._archive.get_release(key), Saved)}
-            requests = [request for request in self._state.requests.values() if request.attempt]
+            # Sites can have forgotten a reopened attempt, and the charges that it inherited.
             open_attempts = {
-                n for request in requests for n in (request.attempt, *request.supersedes)
+                number
+                for request in self._state.requests.values()
+                if request.attempt and request.attempt not in self._state.reopened_attempts
+                for number in (request.attempt, *request.supersedes)
             }
             for site, page in pages.items():
                 if page.has_lost_time:

@@ -5,7 +5,12 @@ from itertools import chain
 
 from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.archive import Network, NetworkRecord, Saved
-from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases, FinishRepair
+from stickystats.coordinator.state.commands import (
+    CopiedRelease,
+    CopyReleases,
+    FinishRepair,
+    SettleAttempts,
+)
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
@@ -18,6 +23,16 @@ def start_repair(state: CoordinatorState) -> None:
     if state.rules_version >= 2 and not any(map(state.needs_repair, state.sites)):
         state.are_lost_commits_signed = True
     state.repaired_sites = []
+
+
+def request_repair(state: CoordinatorState, entry: SettleAttempts) -> None:
+    """Repair a dropped site that has committed a reopened attempt. Call before `entry` applies.
+
+    Old disks can lack only the `Publish`. No site holds its log position, so no epoch starts.
+    """
+    numbers = entry.outcomes.keys() & state.sites[entry.site].unsettled_attempts.keys()
+    if any(entry.outcomes[number] and number in state.reopened_attempts for number in numbers):
+        state.awaited_sites = sorted({*state.awaited_sites, entry.site})
 
 
 def finish_repair(state: CoordinatorState, command: FinishRepair) -> None:

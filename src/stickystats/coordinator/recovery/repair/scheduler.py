@@ -45,6 +45,7 @@ class RepairScheduler:
         self._requests: dict[tuple[str, int], _Request] = {}  # By site and request id.
         self._task: Task[None] | None = None
         self._epoch = self._site_count = 0  # When `_due_sites` was computed.
+        self._awaited_sites: list[str] = []  # Likewise.
         self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
         self._delay_ms = self._checked_ms = 0.0  # See `_find_delaying_sites`.
         self.run: RepairRun | None = None
@@ -65,7 +66,10 @@ class RepairScheduler:
         return request.report
 
     def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
-        has_new_site = self.run is None and self._site_count != len(self._state.sites)
+        has_new_site = self.run is None and (
+            self._site_count != len(self._state.sites)
+            or self._awaited_sites != self._state.awaited_sites
+        )
         # The answers of a run from an earlier epoch can predate the new fence.
         if self._epoch != self._state.epoch or has_new_site:
             self._reset_run()
@@ -98,6 +102,7 @@ class RepairScheduler:
         state = self._state
         self.run = self._task = None
         self._epoch, self._site_count = state.epoch, len(state.sites)
+        self._awaited_sites = state.awaited_sites.copy()
         unrepaired_sites = [site for site in state.sites if state.needs_repair(site)]
         self._due_sites = sorted(state.sites.keys() & {*unrepaired_sites, *state.awaited_sites})
 
