@@ -123,13 +123,18 @@ def test_lost_redirect_is_listed(coordinator):
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
-def test_redirect_that_the_log_has_stays(coordinator, is_rebooted):
+def test_redirect_stays_unless_its_attempt_was_open_at_a_reboot(coordinator, is_rebooted):
     release_id = commit_without_document(coordinator, lambda: coordinator.request_release(FIRST))
     if is_rebooted:
         with coordinator.withhold_calls(Commit, "site-c"):
             coordinator.boot_from_disks(coordinator.copy_disks())
     with coordinator.withhold_calls(Commit, "site-c"):
         coordinator.change_roster(*SITE_NAMES[:2])
+    if is_rebooted:  # The same disks result from a rollback that loses the publication.
+        assert coordinator.read_document(release_id)
+        assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+        assert len(set(coordinator.get_site_accounts().values())) == 1
+        return
     assert isinstance(redirect := coordinator.machine.get_release(release_id), Redirect)
     with coordinator.roll_back_on_exit():
         documents = publish_documents(coordinator, [SECOND])
