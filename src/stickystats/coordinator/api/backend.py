@@ -65,8 +65,13 @@ class Backend:
 
     def is_network_up(self, network_snapshot_id: bytes) -> bool:
         self.host.wake()
-        sites = self.machine.archive.get_network(network_snapshot_id).record.sites
-        return all(map(self.host.application.is_site_up, sites))
+        record = self.machine.archive.get_network(network_snapshot_id).record
+        coordinator = self.host.application
+        return all(
+            coordinator.is_site_up(site)
+            and record.dataset not in coordinator.get_link(site).blocked_datasets
+            for site in record.sites
+        )
 
     async def wait_for_read_barrier(self) -> None:
         """Return once the local state holds everything that was committed before this call."""

@@ -293,7 +293,9 @@ class Driver:
             network = self._archive.get_network(attempt.request.network_snapshot_id)
             network_bytes = max(network_bytes, len(network.encoded))
             if attempt.is_open:
-                key = (attempt.phase, attempt.is_heavy, attempt.screening_sites)
+                # Sites repeat a logged vote at once, but a new one can wait for a source check.
+                is_decided = attempt.request.is_decided
+                key = (attempt.phase, attempt.is_heavy, attempt.screening_sites, is_decided)
                 groups[network.record.roster_id, attempt.request.dropped_sites, key].append(attempt)
         return [batch for group in groups.values() for batch in split_by_size(group, network_bytes)]
 
