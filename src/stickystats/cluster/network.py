@@ -28,6 +28,7 @@ from stickystats.cluster.provisioning.placement import (
     check_replica_count,
 )
 from stickystats.cluster.provisioning.staging import stage_directory
+from stickystats.cluster.vocabularies import pin_vocabulary, upload_vocabulary
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.registry.overview import (
     DESCRIBE_METHOD,
@@ -49,6 +50,7 @@ from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import create_authority, issue_certificate
 from stickystats.runtime.net.joining import hash_certificate
 from stickystats.runtime.net.rpc import GroupClient
+from stickystats.store.vocabulary.blocks import open_complete_file
 
 CLIENT_CONFIG_NAME = "client.toml"
 ADMINISTRATOR_NAME = "admin"
@@ -138,11 +140,28 @@ class OperatorClient:
             raise ValueError(f"there is no dataset {name!r}; datasets: {known}")
         return datasets[name]
 
-    def create_dataset(self, schema: Schema, unit: Unit) -> None:
+    def create_dataset(
+        self, schema: Schema, unit: Unit, vocabulary_path: Path | None = None
+    ) -> None:
+        schema = self._store_vocabulary(schema, vocabulary_path)
         self.submit_command(build_dataset_command(schema, unit))
 
-    def extend_schema(self, schema: Schema) -> None:
+    def extend_schema(self, schema: Schema, vocabulary_path: Path | None = None) -> None:
+        schema = self._store_vocabulary(schema, vocabulary_path)
         self.submit_command(commands.ExtendSchema(encode_schema(schema)))
+
+    def upload_vocabulary(self, path: Path) -> str:
+        """Return its digest."""
+        file = open_complete_file(path)
+        uvloop.run(upload_vocabulary(self._config, file.digest, file, self._timeout_s))
+        return file.digest
+
+    def _store_vocabulary(self, schema: Schema, path: Path | None) -> Schema:
+        """Pin the file at `path`. The log names a digest only once a majority has its file."""
+        file = open_complete_file(path) if path else None
+        if (schema := pin_vocabulary(schema, file)).vocabulary:
+            uvloop.run(upload_vocabulary(self._config, schema.vocabulary, file, self._timeout_s))
+        return schema
 
     def invite_site(
         self, site: str, path: Path, lifetime: timedelta = DEFAULT_INVITATION_LIFETIME

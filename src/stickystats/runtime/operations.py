@@ -77,6 +77,7 @@ class OperationsServer:
         self._get_details = get_details
         # Raises `ValueError` if a file of this role would make the next boot fail.
         self.check_files: Callable[[], None] = lambda: None
+        self.list_vocabulary_problems: Callable[[], Iterable[str]] = list
         self._config = config
         self._host = host
         self._transport = transport
@@ -122,6 +123,7 @@ class OperationsServer:
 
     def _list_problems(self) -> list[str]:
         problems = [*self._host.list_problems(), *self._health.list_problems()]
+        problems += self.list_vocabulary_problems()
         if time.monotonic() >= self._file_check_deadline_s:
             self._file_check_deadline_s = time.monotonic() + FILE_CHECK_INTERVAL_S
             try:

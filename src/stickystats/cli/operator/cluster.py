@@ -15,6 +15,7 @@ from stickystats.cli.common.options import (
     parse_hosts,
 )
 from stickystats.cli.operator import ledgers, maintenance
+from stickystats.cli.operator.vocabulary import VocabularyOption
 from stickystats.protocol.times import format_date
 
 if TYPE_CHECKING:
@@ -43,6 +44,7 @@ def create_cluster(
     fault_rate: Annotated[
         float, typer.Option(help="For tests: the probability that a call to a site fails.")
     ] = 0.0,
+    vocabulary: VocabularyOption = None,
 ) -> None:
     """Create the keys, certificates and configuration of a cluster, and client.toml."""
     from stickystats.cluster.network import CLIENT_CONFIG_NAME
@@ -59,6 +61,7 @@ def create_cluster(
         base_port=base_port,
         hosts=parse_hosts(hosts),
         fault_rate=fault_rate,
+        vocabulary_path=vocabulary,
     )
     print(f"Created {sites * replicas + coordinators} replicas in {directory}.")
     print(f"The administrator's token is in {directory / CLIENT_CONFIG_NAME}.")

@@ -1,15 +1,21 @@
-"""`stickystats vocabulary`: building the file that a dataset pins."""
+"""`stickystats vocabulary`: building and uploading the file that a dataset pins."""
 
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from stickystats.cli.common.options import TimeoutOption
 from stickystats.store.options import LoadOptions
 
 _DEFAULTS = LoadOptions()
 
-app = typer.Typer(help="Build a vocabulary file.", no_args_is_help=True)
+VocabularyOption = Annotated[
+    Path | None,
+    typer.Option("--vocabulary", metavar="FILE", help="Pin this output of `vocabulary build`."),
+]
+
+app = typer.Typer(help="Build or upload a vocabulary file.", no_args_is_help=True)
 
 
 @app.command("build")
@@ -42,3 +48,15 @@ def build_file(
     if path.is_dir() and not contents.has_mappings:
         print("  no table concept_relationship, so a code set with `mapped` will be refused")
     print("Next: pass it as --vocabulary to `cluster init` or `network create-dataset`.")
+
+
+@app.command("upload")
+def upload_file(
+    directory: Annotated[Path, typer.Argument(help="The coordinator's directory.")],
+    file: Annotated[Path, typer.Argument(help="An output of `vocabulary build`.")],
+    timeout_s: TimeoutOption = 30.0,
+) -> None:
+    """Store a vocabulary on the coordinator again, after the loss of every copy."""
+    from stickystats.cluster.network import OperatorClient
+
+    print(f"Uploaded vocabulary {OperatorClient(directory, timeout_s).upload_vocabulary(file)}.")

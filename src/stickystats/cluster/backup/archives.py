@@ -25,6 +25,11 @@ from stickystats.cluster.backup.comparison import (
     may_have_lost_entries,
 )
 from stickystats.cluster.backup.encryption import MAGIC_PREFIX, DecryptingReader, EncryptingWriter
+from stickystats.cluster.backup.vocabularies import (
+    is_vocabulary_member,
+    list_vocabulary_members,
+    restore_vocabularies,
+)
 from stickystats.cluster.certificates.authority import add_authority, keep_newest_authority
 from stickystats.cluster.certificates.credentials import (
     SUPERSEDED_NAME,
@@ -120,7 +125,11 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
         addresses = {node.name: fields for node in members if not get_member_pid(node)}
     description = msgspec.structs.replace(description, addresses=addresses)
     database_path = source.config.data_directory / DATABASE_NAME
-    with open_private_file(path) as output, _create_work_directory(source) as work_directory:
+    vocabularies = list_vocabulary_members(nodes)
+    with (
+        open_private_file(path) as output,
+        _create_work_directory(source, *vocabularies.values()) as work_directory,
+    ):
         writer = EncryptingWriter(output, passphrase)
         try:
             _copy_database(database_path, work_directory / DATABASE_NAME)
@@ -128,13 +137,14 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             contents = {str(file.relative_to(group_directory)): file.read_bytes() for file in paths}
             contents[DESCRIPTION_NAME] = msgspec.json.encode(description)
             site_keys = _check_group_files(group_directory, paths, contents)
-            _write_archive(writer, work_directory / DATABASE_NAME, contents)
+            _write_archive(writer, work_directory / DATABASE_NAME, contents, vocabularies)
             output.flush()
             written_path = Path(f"/proc/self/fd/{output.fileno()}")
             evict_cached_pages(written_path, syncs_first=True)
             restored = work_directory / "group"
             if _extract_database(written_path, passphrase, restored) != contents:
                 raise ValueError(f"{path} does not read back as it was written")
+            restore_vocabularies(restored, [])
             _verify_ledger(restored, required_index, config.group, site_keys, is_present(path))
             if config.role == "coordinator" and is_present(path):
                 _check_replaced_backup(path, passphrase, restored)
@@ -202,6 +212,7 @@ def restore_backup(
             else:
                 write_backup_marker(work_directory, restored.data_directory)
                 BuildRecords(restored.data_directory).save_record(RecordBuild(UNKNOWN_BUILDS))
+        restore_vocabularies(work_directory, list_nodes(work_directory))
         description_path.unlink()
         (work_directory / DATABASE_NAME).unlink()
     return description
@@ -225,6 +236,7 @@ def verify_backup(path: Path, passphrase: str) -> tuple[Description, list[str]]:
         try:
             _renew_replicas(group_directory, description, replaces_authority=False)
             site_keys = _check_group_files(group_directory, [], {})
+            restore_vocabularies(ledger_directory, [])
             _verify_ledger(ledger_directory, 0, description.group, site_keys, False)
             if description.role == "site":
                 return description, _summarize_site(ledger_directory)
@@ -330,9 +342,10 @@ async def _request_checkpoint(nodes: list[Node]) -> tuple[Node, int]:
 
 
 @contextmanager
-def _create_work_directory(source: Node) -> Iterator[Path]:
+def _create_work_directory(source: Node, *vocabulary_paths: Path) -> Iterator[Path]:
     with lock_backup_directory(source.config_path) as directory:
         paths = [source.config.data_directory / name for name in DATABASE_NAMES]
+        paths += vocabulary_paths
         size_bytes = sum(path.stat().st_size for path in paths if is_present(path))
         _check_free_space(directory.parent, size_bytes)
         directory.mkdir(mode=0o700)
@@ -377,11 +390,16 @@ def _check_group_files(
 
 
 def _write_archive(
-    writer: EncryptingWriter, database_path: Path, contents: dict[str, bytes]
+    writer: EncryptingWriter,
+    database_path: Path,
+    contents: dict[str, bytes],
+    vocabularies: dict[str, Path],
 ) -> None:
     """Delete `database_path` afterwards, so that the verification needs no further space."""
     with tarfile.open(fileobj=writer, mode="w|") as archive:
         archive.add(database_path, DATABASE_NAME)
+        for name, path in vocabularies.items():
+            archive.add(path, name)
         for name, content in contents.items():
             member = tarfile.TarInfo(name)
             member.size = len(content)
@@ -461,7 +479,7 @@ def _extract_database(path: Path, passphrase: str, directory: Path) -> dict[str,
     contents = {}
     with closing(_read_members(path, passphrase)) as members:
         for name, content in members:
-            if name == DATABASE_NAME:
+            if name == DATABASE_NAME or is_vocabulary_member(name):
                 _write_member(directory, name, content)
             else:
                 contents[name] = content.read()

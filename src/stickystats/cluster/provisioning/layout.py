@@ -7,6 +7,7 @@ directory, the registrations and approvals go into the genesis files instead of 
 from collections.abc import Sequence
 from pathlib import Path
 
+from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import (
     CLIENT_CONFIG_NAME,
     build_dataset_command,
@@ -19,12 +20,15 @@ from stickystats.cluster.provisioning.placement import (
     check_replica_count,
 )
 from stickystats.cluster.provisioning.staging import discard_incomplete_files, stage_directory
+from stickystats.cluster.vocabularies import pin_vocabulary
 from stickystats.coordinator.state.commands import RegisterSite
 from stickystats.privacy.amounts import Cost
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
 from stickystats.query.schema.model import Schema, load_schema
 from stickystats.runtime.config import COORDINATOR_GROUP, GROUP_CONFIG_NAME
 from stickystats.site.state.offers import Approval
+from stickystats.store.vocabulary.blocks import open_complete_file
+from stickystats.store.vocabulary.directory import VocabularyDirectory
 
 
 def get_site_names(site_count: int) -> list[str]:
@@ -41,6 +45,7 @@ def init_cluster(
     base_port: int | None = None,
     hosts: Sequence[str] | None = None,
     fault_rate: float = 0.0,
+    vocabulary_path: Path | None = None,
 ) -> None:
     """Create a cluster with one dataset per schema, each with `budget` at every site.
 
@@ -51,6 +56,10 @@ def init_cluster(
     discard_incomplete_files(directory)
     _check_arguments(directory, site_count, replica_count, coordinator_count, fault_rate)
     schemas = _load_schemas([schema_path] if isinstance(schema_path, str | Path) else schema_path)
+    vocabulary = open_complete_file(Path(vocabulary_path)) if vocabulary_path else None
+    schemas = [pin_vocabulary(schema, vocabulary) for schema in schemas]
+    if vocabulary is None and any(schema.vocabulary for schema in schemas):
+        raise ValueError("a schema pins a vocabulary; give its file with --vocabulary")
     port_count = PORTS_PER_COORDINATOR * coordinator_count + site_count * replica_count
     placement = Placement(hosts, base_port, port_count)
     with stage_directory(directory, must_be_empty=False) as staged:
@@ -64,6 +73,9 @@ def init_cluster(
             budget,
             fault_rate,
         )
+        if vocabulary is not None:
+            for node in list_nodes(staged / COORDINATOR_GROUP):
+                VocabularyDirectory(node.config.data_directory).install_file(vocabulary)
 
 
 def _create_groups(

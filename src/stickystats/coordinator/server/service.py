@@ -50,6 +50,8 @@ from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.runtime.pool import WorkerPool, get_core_count
+from stickystats.store.vocabulary.directory import VocabularyDirectory
+from stickystats.vocabulary_sync import VocabularySync
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +85,10 @@ class CoordinatorService:
         self._transport.on_version_mismatch = self._health.record_version_mismatch
         self._backend = Backend(config.name, self._host)
         self._membership = MembershipServer(self._backend, self._transport)
+        self._vocabulary_sync = VocabularySync(
+            config, self._transport, lambda: self._host.application.machine.state.datasets
+        )
+        self._operations.list_vocabulary_problems = self._vocabulary_sync.list_problems
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
 
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:
@@ -90,7 +96,8 @@ class CoordinatorService:
         retain_freed_memory()
         enlarge_young_generation()
         index = CatalogueIndex(self._backend, self._pool, self._config.data_directory)
-        router = Router(self._backend, self._transport, self._pool, index)
+        get_vocabulary = VocabularyDirectory(self._config.data_directory).get_vocabulary
+        router = Router(self._backend, self._transport, self._pool, index, get_vocabulary)
         origins = ReplicaOrigins(self._config, self._transport)
         front_ends = FrontEnds(
             self._fork_server, router, origins.get_origins, self._health.record_responses
@@ -104,6 +111,7 @@ class CoordinatorService:
         self._start_task(self._operations.log_problems())
         self._start_task(self._run_maintenance())
         self._start_task(index.run())
+        self._start_task(self._vocabulary_sync.run())
         self._start_task(origins.run())
         self._start_task(clear_idle_caches([router.releases.cache, router.expanded_bodies]))
         self._start_task(trim_heap_periodically())

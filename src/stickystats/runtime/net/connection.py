@@ -35,6 +35,7 @@ UNACKNOWLEDGED_TIMEOUT_MS = 5000
 
 _MAX_FRAME_BYTES = {
     "peer": MAX_PEER_FRAME_BYTES,
+    "download": MAX_PEER_FRAME_BYTES,
     "join": MAX_JOIN_FRAME_BYTES,
     "restore": MAX_JOIN_FRAME_BYTES,
 }
@@ -44,7 +45,7 @@ _OPTIONAL_TCP_OPTIONS = {_TCP_RTO_MAX_MS: 1000, _TCP_RTO_MIN_US: 50_000}
 # `tcpi_total_retrans`, `tcpi_data_segs_out` and `tcpi_dsack_dups` of Linux's `tcp_info`.
 _TCP_INFO = struct.Struct("=100xI52xI56xI")
 
-Channel = Literal["replica", "peer", "rpc", "join", "restore"]
+Channel = Literal["replica", "peer", "rpc", "join", "download", "restore"]
 
 
 class Hello(msgspec.Struct, forbid_unknown_fields=True):

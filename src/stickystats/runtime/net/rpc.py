@@ -11,12 +11,14 @@ import msgspec
 from stickystats.consensus.errors import DamagedState
 from stickystats.runtime.config import ConfigError, GroupConfig
 from stickystats.runtime.net.connection import (
+    Channel,
     Connection,
     HandshakeError,
     Identity,
     create_tls_context,
     dial_connection,
 )
+from stickystats.runtime.net.proxy import Proxy
 from stickystats.runtime.net.revocations import RevocationStore
 from stickystats.runtime.tasks import TaskOwner
 
@@ -56,7 +58,10 @@ class Response(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 class RpcServer:
     """Runs handlers. A handler runs to completion even if its caller disconnects."""
 
-    def __init__(self, on_error: Callable[[Exception], None]) -> None:
+    def __init__(
+        self, on_error: Callable[[Exception], None], max_running_calls: int | None = None
+    ) -> None:
+        self._max_running_calls = max_running_calls
         self.handlers: dict[str, Handler] = {}
         self._tasks = TaskOwner(on_error)
 
@@ -66,8 +71,8 @@ class RpcServer:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             connection.close(f"invalid request: {error}")
             return
-        if len(self._tasks) >= MAX_RUNNING_CALLS:
-            connection.close(f"more than {MAX_RUNNING_CALLS} calls are running")
+        if len(self._tasks) >= (limit := self._max_running_calls or MAX_RUNNING_CALLS):
+            connection.close(f"more than {limit} calls are running")
             return
         self._tasks.start_task(self._run_handler(connection, request))
 
@@ -95,16 +100,18 @@ class RpcServer:
 class _ClientConnection:
     """The calls in flight on one connection."""
 
-    def __init__(self, authorize: Callable[[Connection], None]) -> None:
+    def __init__(self, authorize: Callable[[Connection], None], channel: Channel) -> None:
         self._authorize = authorize
         self._next_call_id = 0
         self._pending: dict[int, asyncio.Future[Response | None]] = {}
-        self.connection = Connection(self._attach_connection, "rpc")
+        self.connection = Connection(self._attach_connection, channel)
         self.dial_task: asyncio.Task[OSError | None] | None = None
 
-    async def dial(self, address: str, context: ssl.SSLContext) -> OSError | None:
+    async def dial(
+        self, address: str, context: ssl.SSLContext, proxy: Proxy | None
+    ) -> OSError | None:
         try:
-            await dial_connection(self.connection, address, context)
+            await dial_connection(self.connection, address, context, proxy)
         except OSError as error:
             self.connection.close(str(error))
             return error
@@ -156,7 +163,16 @@ class _ClientConnection:
 class RpcClient:
     """Calls the replicas of `group`, over one lazily opened connection each."""
 
-    def __init__(self, group: str, peers: Mapping[str, str], context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        group: str,
+        peers: Mapping[str, str],
+        context: ssl.SSLContext,
+        channel: Channel = "rpc",
+        proxy: Proxy | None = None,
+    ) -> None:
+        self._channel = channel
+        self._proxy = proxy
         self.is_revoked: Callable[[Identity], bool] = lambda identity: False
         self._group = group
         self._peers = peers
@@ -233,8 +249,10 @@ class RpcClient:
 
         client = self._clients.get(replica)
         if client is None or client.connection.is_closed:
-            client = self._clients[replica] = _ClientConnection(authorize)
-            client.dial_task = asyncio.create_task(client.dial(self._peers[replica], self._context))
+            client = self._clients[replica] = _ClientConnection(authorize, self._channel)
+            client.dial_task = asyncio.create_task(
+                client.dial(self._peers[replica], self._context, self._proxy)
+            )
         return client
 
 

@@ -37,6 +37,7 @@ from stickystats.runtime.net.connection import (
     create_tls_context,
     dial_connection,
 )
+from stickystats.runtime.net.downloads import DownloadServer
 from stickystats.runtime.net.joining import JOIN_TIMEOUT_S, JoinServer
 from stickystats.runtime.net.proxy import Proxy, ProxyRefusal
 from stickystats.runtime.net.restore_guard import RestoreGuard
@@ -112,6 +113,8 @@ class Transport:
         self._site_port = (
             SitePort(config, self._create_site_connection) if config.site_address else None
         )
+        self._link_addresses: dict[Peer, str] = {}  # Of the latest successful dial.
+        self.download_server = DownloadServer(self.report_failure)
         self._rpc_server = RpcServer(self.report_failure)
         self.register_method("connections", self._report_connections)
         self.register_method(REVOCATION_METHOD, self._exchange_revocations)
@@ -121,6 +124,14 @@ class Transport:
 
     def create_rpc_client(self) -> RpcClient:
         client = RpcClient(self._config.group, self.addresses.peers, self._group_context)
+        client.is_revoked = self.trust.is_revoked
+        return client
+
+    def create_download_client(self) -> RpcClient:
+        """At a site, return a client for the coordinator replicas that are connected."""
+        links = self._link_addresses.keys() & self.get_connected_peers()
+        addresses = {peer.replica: self._link_addresses[peer] for peer in links}
+        client = RpcClient(COORDINATOR_GROUP, addresses, self._peer_context, "download", self.proxy)
         client.is_revoked = self.trust.is_revoked
         return client
 
@@ -373,6 +384,7 @@ class Transport:
             try:
                 connection = Connection(authorize, channel)
                 await dial_connection(connection, address, context, proxy)
+                self._link_addresses[peer] = address
                 if channel == "peer" and not is_loopback(parse_address(address)[0]):
                     _schedule_warm_up(connection)
                 connected_at = loop.time()
@@ -425,6 +437,11 @@ class Transport:
         group, name, *_ = connection.identity
         if connection.channel == "restore":
             return self._accept_restore_query(connection)
+        if connection.channel == "download":
+            # It ends with the replica's link, so the same limit, revocation and removal apply.
+            if Peer(group, name) not in self._links:
+                raise HandshakeError(f"{group}/{name} must connect before it downloads")
+            return self.download_server.accept_connection(connection)
         others = sum(peer.group == group and peer.replica != name for peer in self._links)
         if others >= MAX_CONNECTIONS_PER_SITE:
             raise HandshakeError(f"site {group} has {MAX_CONNECTIONS_PER_SITE} connections")
@@ -493,6 +510,8 @@ class Transport:
 
         def remove_link() -> None:
             del self._links[peer]
+            if download := self.download_server.connections.get(peer):
+                download.close(connection.close_reason)
             if connection.channel == "replica":
                 self.addresses.moves.pop(peer.replica, None)
             self._congested.discard(peer)

@@ -59,7 +59,7 @@ class TrustStore:
         from stickystats.runtime.net.certificates import is_issued_by
 
         group, name, *_ = connection.identity
-        is_site_channel = connection.channel in ("peer", "restore")
+        is_site_channel = connection.channel in ("peer", "restore", "download")
         if not is_site_channel or name == ADMIN_NAME or group == self._config.group:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")
         authority = self.site_authorities.get(group)

@@ -36,6 +36,7 @@ from stickystats.site.server.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import decode_genesis
 from stickystats.site.state.logical_view import create_logical_view
+from stickystats.vocabulary_sync import VocabularySync
 
 logger = logging.getLogger(__name__)
 
@@ -128,6 +129,9 @@ def _start_services(
     operations = OperationsServer(config, host, transport, health, lifecycle, health.get_details)
     drift_monitor.request_check()
     operations.check_files = partial(check_keys_file, config, keys)
+    vocabulary_sync = VocabularySync(config, transport, lambda: replica.machine.state.datasets)
+    operations.list_vocabulary_problems = vocabulary_sync.list_problems
+    task_group.create_task(vocabulary_sync.run())
     task_group.create_task(operations.log_problems())
     task_group.create_task(store_sync.run())
     task_group.create_task(source_checks.run())
