@@ -50,3 +50,17 @@ def test_restored_and_dropped_last_site_pays_only_for_a_decision(body_type, expe
     restore_site(coordinator, site)
     assert site.get_account() == (expected_charge, "0")
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+def test_logged_decision_names_the_payer_of_a_restored_commit():
+    coordinator = RestorableCoordinator()
+    site = coordinator.sites[RESTORED_SITE]
+    backup = save_site(site)
+    with coordinator.withhold_calls(Commit, *SITE_NAMES):
+        release_id = coordinator.request_release(PROBE_QUERIES[0])
+        request = coordinator.machine.get_release(release_id)
+        roll_back_site(site, backup)
+        restore_site(coordinator, site)
+        coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+        account = coordinator.machine.state.analysts[request.analyst].accounts[DATASET]
+        assert account.charged == sum(request.costs.values())

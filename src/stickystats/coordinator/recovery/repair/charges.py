@@ -64,6 +64,9 @@ def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | 
     first = _select_record(records)
     if first.decision or not state.rollback_id:
         return first.decision
+    request = state.requests.get(lost.release_id)
+    if request and request.is_decided and request.attempt == first.attempt:
+        return Decision(request.analyst, request.earlier_payers)
     members = machine.archive.get_roster(state.datasets[first.dataset].roster_id).site_names
     site = min(lost.records)
     may_be_unsigned = not state.are_lost_commits_signed and site not in state.repaired_sites
