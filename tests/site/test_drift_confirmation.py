@@ -116,6 +116,17 @@ def test_check_that_began_before_a_prepare_does_not_confirm_it(leader):
     assert leader.votes == ["yes", "no"]
 
 
+@pytest.mark.parametrize(("progress", "expected_votes"), [("hashing", []), ("rehashing", ["yes"])])
+def test_slow_hash_is_awaited_only_for_a_written_file(leader_with_copy, progress, expected_votes):
+    leader = leader_with_copy
+    leader.run_jobs()
+    for _ in range(50):
+        leader.answer_check("holder", progress)
+        leader.advance_time(10)
+    assert leader.votes == expected_votes
+    assert ("too slowly" in leader.get_problems()) == bool(expected_votes)
+
+
 def test_silent_host_delays_one_batch_and_is_awaited_again_once_it_is_prompt(leader_with_copy):
     leader = leader_with_copy
     leader.run_jobs()

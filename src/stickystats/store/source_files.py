@@ -73,12 +73,14 @@ class FileMonitor:
         size_bytes: int,
         digest: bytes,
         verified_signature: StatSignature | None = None,
-        on_hash: Callable[[], None] = lambda: None,
+        on_hash: Callable[[bool], None] = lambda _: None,
     ) -> None:
         self.path = path
         self.digest = digest
         self._size_bytes = size_bytes
-        self._on_hash = on_hash
+        # The argument of `on_hash` is whether `stat` shows that the file may have been written.
+        self._on_hash: Callable[[], None] = lambda: on_hash(True)
+        self._on_rehash: Callable[[], None] = lambda: on_hash(False)
         self._lock = threading.Lock()
         self._signature = verified_signature
         self._is_changed = False
@@ -122,7 +124,7 @@ class FileMonitor:
             self._has_reliable_timestamps = has_reliable_timestamps(file.fileno())
         if not self._has_reliable_timestamps:
             evict_cached_pages(self.path)  # NFS validates its cache by timestamps too.
-            self._is_changed = hash_file(self.path, self._on_hash) != self.digest
+            self._is_changed = hash_file(self.path, self._on_rehash) != self.digest
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
@@ -201,7 +203,7 @@ class SourceMonitor:
         self,
         files: Sequence[SourceFile],
         verified_files: VerifiedFiles | None = None,
-        on_hash: Callable[[], None] = lambda: None,
+        on_hash: Callable[[bool], None] = lambda _: None,
     ) -> None:
         self._files = files
         self._monitors: dict[str, FileMonitor] = {}

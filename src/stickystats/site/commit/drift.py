@@ -48,8 +48,9 @@ class Check(NamedTuple):
     is_for_vote: bool  # Otherwise it may trust timestamps on every file system.
 
 
-# A check continues after "hashing", which is about a file that was written, and after "pending".
-CheckProgress = SourceReport | Literal["hashing", "pending"]
+# A check continues after "hashing", which is about a file that was written, after "rehashing",
+# which is the routine hash on a file system with unreliable timestamps, and after "pending".
+CheckProgress = SourceReport | Literal["hashing", "rehashing", "pending"]
 CheckResult = CheckProgress | Literal["unreachable"]
 # The callback must run later and exactly once.
 StartCheck = Callable[[Check, Callable[[CheckResult], None]], None]
@@ -109,6 +110,12 @@ class _Watch:
     holders: SourceHolders
     probes: list[_Probe]
     batches: deque[_Batch]  # Those that wait for checks, oldest first.
+
+    def needs_host(self, host: str) -> bool:
+        """Return False if the other hosts' checks already suffice for the oldest batch."""
+        number = self.batches[0].number if self.batches else math.inf
+        checked_hosts = [probe.host for probe in self.probes if probe.checked_number > number]
+        return host in self.holders.list_required_hosts(checked_hosts)
 
     def list_asked_probes(self) -> list[_Probe]:
         """The other hosts have no source file, and check only in the background."""
@@ -296,11 +303,14 @@ class DriftConfirmation:
         if not self._update_leadership() or watch is not self._get_watch(watch.dataset):
             return
         assert probe.remaining_ms is not None
+        if result == "rehashing" and (probe.is_suspended or not watch.needs_host(probe.host)):
+            # `remaining_ms` keeps running, so a host that reads slower than another is suspended.
+            return self._start_check(check, partial(self._receive_result, watch, probe, check))
         is_late, probe.remaining_ms = probe.remaining_ms < 0, None
         probe.is_suspended &= is_late or probe.delay_ms > RESUMPTION_DELAY_MS
         probe.is_available = result not in ("unreachable", "pending")
         probe.is_reachable = result != "unreachable"
-        if result == "hashing":
+        if result in ("hashing", "rehashing"):
             return self._poll_check(watch, probe, check)
         probe.answered_number, previous_reports = check.number, dict(watch.holders.reports)
         if isinstance(result, SourceReport):

@@ -50,6 +50,7 @@ class _SourceCheck:
         self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
         self._loop = asyncio.get_running_loop()
         self._hashed_at_s = -math.inf
+        self._has_written_file = False  # In the current pass.
         self._polled_at_s = -math.inf
         self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
         self._requests: SimpleQueue[_Request | None] = SimpleQueue()
@@ -72,7 +73,9 @@ class _SourceCheck:
                 break
         if len(self._futures) > MAX_POLLED_CHECKS:
             del self._futures[next(iter(self._futures))]
-        return "hashing" if is_hashing else "pending"
+        if not is_hashing:
+            return "pending"
+        return "hashing" if self._has_written_file else "rehashing"
 
     def is_awaited(self) -> bool:
         """Return whether a caller has yet to receive its result, and is still polling."""
@@ -83,7 +86,8 @@ class _SourceCheck:
         """End the thread, once it has answered the earlier requests."""
         self._requests.put(None)
 
-    def _record_hash_progress(self) -> None:
+    def _record_hash_progress(self, is_written: bool) -> None:
+        self._has_written_file |= is_written
         self._hashed_at_s = time.monotonic()
 
     def _run_passes(self) -> None:
@@ -100,7 +104,7 @@ class _SourceCheck:
             callbacks = [partial(request.future.set_result, report) for request in requests]
         except Exception as error:
             callbacks = [partial(request.future.set_exception, error) for request in requests]
-        self._hashed_at_s = -math.inf
+        self._hashed_at_s, self._has_written_file = -math.inf, False
         with suppress(RuntimeError):  # The event loop has closed.
             for callback in callbacks:
                 self._loop.call_soon_threadsafe(callback)
