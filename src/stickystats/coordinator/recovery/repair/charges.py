@@ -13,7 +13,7 @@ from stickystats.coordinator.state.accounting.restrictions import create_restric
 from stickystats.coordinator.state.commands import CopiedRelease
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import select_later_dates
-from stickystats.protocol.messages import Decision, EarlierPayer, ReleaseOrigin
+from stickystats.protocol.messages import Decision, EarlierPayer, ReleaseOrigin, get_restricted_ids
 from stickystats.protocol.repair_messages import CommitRecord
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.statistics.pooled import read_mechanism
@@ -58,15 +58,16 @@ def create_copies(
 def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | None:
     """Return who pays for `lost`, or `None` if a site can have invented it."""
     state, records = machine.state, list(lost.records.values())
+    if not any(record.decision for record in records) and (
+        decision := _find_logged_decision(machine, lost)
+    ):
+        return decision
     is_unanimous = len(records) > 1 and len(lost.group_records()) == 1
     if not records or not (lost.is_verified or is_unanimous):
         return None
     first = _select_record(records)
     if first.decision or not state.rollback_id:
         return first.decision
-    request = state.requests.get(lost.release_id)
-    if request and request.is_decided and request.attempt == first.attempt:
-        return Decision(request.analyst, request.earlier_payers)
     members = machine.archive.get_roster(state.datasets[first.dataset].roster_id).site_names
     site = min(lost.records)
     may_be_unsigned = not state.are_lost_commits_signed and site not in state.repaired_sites
@@ -74,6 +75,21 @@ def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | 
     analysts = {record.analyst for record in records}
     is_disputed = len(analysts) > 1 and state.are_lost_commits_signed
     return Decision("" if is_disputed else first.analyst) if is_accepted else None
+
+
+def _find_logged_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | None:
+    """Return the decision of the open request, if every record has its attempt and draws."""
+    request = machine.state.requests.get(lost.release_id)
+    if request is None or not request.is_decided or not lost.records:
+        return None
+    snapshots = machine.archive.get_network(request.network_snapshot_id).snapshots_by_site
+    is_match = all(
+        (record.attempt, record.dataset) == (request.attempt, request.dataset)
+        and (record.snapshot, record.definitions) == (snapshots.get(site), request.definitions)
+        and record.restricted_ids == get_restricted_ids(request.restrictions, site)
+        for site, record in lost.records.items()
+    )
+    return Decision(request.analyst, request.earlier_payers) if is_match else None
 
 
 def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
