@@ -211,7 +211,7 @@ def test_concurrent_publications_each_hash_their_sources_once(replica, tmp_path,
     def create_monitor(sources, verified_files, on_hash):
         def read_report(is_strict):
             while not is_hash_finished.wait(0.001):
-                on_hash()
+                on_hash(True)
 
         monitors.append(Mock(read_report=read_report))
         return monitors[-1]
