@@ -9,7 +9,10 @@ from stickystats.coordinator.state.model import Request
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.fixtures import (
+    EVENT_QUERIES,
+    EXTENSION_EVENT_QUERIES,
     NEW_COLUMN_QUERIES,
+    POOLED_EVENT_QUERIES,
     POOLED_QUERIES,
     QUERIES,
     WARD_QUERIES,
@@ -52,6 +55,9 @@ class Analysts:
         self._queries = WORKLOAD_QUERIES[: world.profile.query_count]
         if world.profile.extends_schema:
             self._queries += 2 * NEW_COLUMN_QUERIES + WARD_QUERIES
+        if world.profile.has_events:
+            self._queries += EVENT_QUERIES[: world.profile.query_count]
+            self._queries += EXTENSION_EVENT_QUERIES * world.profile.extends_schema
         self._submissions = []
         self._ids_by_key = {}
         self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
@@ -70,6 +76,7 @@ class Analysts:
         profile, candidates = self._world.profile, self._queries
         if profile.pooled_rate and random.random() < profile.pooled_rate:
             candidates = POOLED_QUERIES[: profile.query_count]
+            candidates += POOLED_EVENT_QUERIES[: profile.query_count] * profile.has_events
         queries = random.choices(candidates, k=random.choice([1, 1, 1, 2, 3]))
         key = f"{self._dataset.name}-{random.randrange(20)}" if random.random() < 0.25 else None
         pinned_id = None

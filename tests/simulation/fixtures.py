@@ -57,6 +57,15 @@ WARD_SCHEMAS = {
     name: [parse_schema(f'dataset = "{name}"{text}') for text in _WARD_VERSIONS]
     for name in LINEAGES
 }
+_TABLE = '\nevents.{}.start = {{ type = "date", min = 2000-01-01, max = 2030-12-31 }}'
+_EVENT_VERSIONS = (
+    _WARD_VERSIONS[0] + _TABLE.format("labs"),
+    _WARD_VERSIONS[1] + _TABLE.format("labs") + _TABLE.format("drugs"),
+)
+EVENT_SCHEMAS = {
+    name: [parse_schema(f'dataset = "{name}"{text}') for text in _EVENT_VERSIONS]
+    for name in LINEAGES
+}
 SCHEMA = SCHEMAS[DATASET][0]
 ENCODED_SCHEMA = encode_schema(SCHEMA)
 
@@ -142,6 +151,23 @@ def create_ward_queries(minimum_age):
     return [base, *(query._replace(restriction=base.definition) for query in others)]
 
 
+def create_event_query(query, table="labs"):
+    """Return `query` for the rows that have two events in `table`. A row has `age` % 3 events."""
+    fields = json.loads(query.source)
+    fields["where"] += f" AND count({table}) = 2"
+    first_schema, second_schema = EVENT_SCHEMAS[DATASET]
+    statistic = canonicalize_statistic(fields, second_schema)
+    restricted = query.restriction and canonicalize_statistic(fields, first_schema)
+    return query._replace(
+        statistic=statistic,
+        definition=encode_statistic(statistic),
+        evaluate=lambda rows: query.evaluate([row for row in rows if row[0] % 3 == 2]),
+        schema_version=1 if first_schema.find_table(table) else 2,
+        source=json.dumps(fields),
+        restriction=restricted and encode_statistic(restricted),
+    )
+
+
 def create_pooled_query(query, mechanism=ANY_MECHANISM):
     """Return `query` with pooled output, at the same cost under a budget in rho."""
     amount = str(query.get_cost("rho"))
@@ -172,6 +198,12 @@ NEW_COLUMN_QUERIES = [create_query(weight, schema_version=2) for weight in (10, 
 WARD_QUERIES = [query for age in (5, 15, 25) for query in create_ward_queries(age)]
 POOLED_QUERIES = list(map(create_pooled_query, WORKLOAD_QUERIES))
 PACKED_QUERIES = list(map(create_packed_query, range(1, 13)))
+EVENT_QUERIES = list(map(create_event_query, WORKLOAD_QUERIES[:12]))
+POOLED_EVENT_QUERIES = list(map(create_pooled_query, EVENT_QUERIES))
+EXTENSION_EVENT_QUERIES = [
+    *(create_event_query(query) for query in WARD_QUERIES if query.source_version == 1),
+    *(create_event_query(query, "drugs") for query in WORKLOAD_QUERIES[:3]),
+]
 QUERIES = _Queries(
     (query.definition, query)
     for query in WORKLOAD_QUERIES
@@ -181,6 +213,9 @@ QUERIES = _Queries(
     + WARD_QUERIES
     + POOLED_QUERIES
     + PACKED_QUERIES
+    + EVENT_QUERIES
+    + POOLED_EVENT_QUERIES
+    + EXTENSION_EVENT_QUERIES
 )
 _QUERIES_BY_STATISTIC = {query.statistic: query for query in QUERIES.values()}
 

@@ -9,6 +9,8 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
+from stickystats.query.events.vocabulary import get_unavailable_vocabulary
+from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
@@ -92,6 +94,12 @@ class SiteGroup(Group):
     def draw_values(self, job):
         if self.world.random.random() < self.world.profile.failure_rate:
             return "retry"
+        if job.has_events:
+            bound = job.bind_events(get_unavailable_vocabulary)
+            is_bound = isinstance(bound, BoundRelease)
+            self.world.counters["event form bound" if is_bound else "event form refused"] += 1
+            if not is_bound:
+                return bound
         true_values = Table(job.fingerprint, job.entry.snapshot).evaluate(job.statistics)
         return compute_noisy_values(true_values, job, self._keys.noise_key)
 
@@ -103,6 +111,9 @@ class SiteGroup(Group):
         self._logged_epoch = position.epoch
         self.highest_epoch = max(self.highest_epoch, position.epoch)
         entry = site_commands.decode_entry(command)
+        if isinstance(entry, site_commands.RecordSourceCheck) and entry.is_drifted:
+            site = self.world.models[entry.dataset].sites[self.name]
+            site.drift_report_ms = self.world.scheduler.now_ms
         call_position = isinstance(entry, site_commands.AttemptBatch) and entry.log_position
         if call_position and call_position.epoch < position.epoch:
             require(not self.history.entries[-1].writes, message)

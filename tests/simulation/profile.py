@@ -76,6 +76,7 @@ class Profile:
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
     upgrades_replicas: bool = False
+    has_events: bool = False
 
 
 def _draw_weighted_names(random, names):
@@ -320,6 +321,8 @@ PRESETS = {
         "query_count": 36,
     },
 }
+PRESETS["events"] = {"has_events": True}
+PRESETS["event_schemas"] = PRESETS["schemas"] | PRESETS["events"] | _POOLED | {"pooled_rate": 0.2}
 PRESETS["lost_votes"] = PRESETS["doubts"] | {
     "steward_action_names": ("toggle_drift",),
     "steward_interval_ms": 200,

@@ -31,6 +31,8 @@ class Simulation:
         self.random = random = Random(seed)
         self.profile = profile = draw_profile(random, preset)
         self.schemas = fixtures.WARD_SCHEMAS if profile.extends_schema else fixtures.SCHEMAS
+        if profile.has_events:
+            self.schemas = fixtures.EVENT_SCHEMAS
         self.scheduler = Scheduler()
         self.counters = Counter()
         self.network = Network(self)
@@ -214,7 +216,8 @@ class Simulation:
 
         def is_repaired():
             state = self.get_coordinator_state()
-            return not state.awaited_sites and not any(map(state.needs_repair, state.sites))
+            is_pending = state.get_open_check() or state.awaited_sites
+            return not is_pending and not any(map(state.needs_repair, state.sites))
 
         yield from wait_until(lambda: self.is_quiescent() and is_repaired())
 
