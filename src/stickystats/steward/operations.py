@@ -28,6 +28,7 @@ from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
+from stickystats.steward.unknown_codes import add_unknown_codes
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
 from stickystats.store.options import LoadOptions, ProgressCallback
 
@@ -93,6 +94,7 @@ def publish_snapshot(
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
             _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
+            report = add_unknown_codes(client, schema, report)
             key = StoreKey(dataset, snapshot, report.fingerprint)
             client.call_leader(methods.CheckPublish(key))
             on_progress = on_upload_progress or (lambda *_: None)
@@ -161,7 +163,8 @@ def validate_snapshot(
         StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client,
         create_build_directory(client, Path(site_directory), dataset) as build_directory,
     ):
-        return validate_sources(schema, sources, options, on_load_progress, build_directory)
+        report = validate_sources(schema, sources, options, on_load_progress, build_directory)
+        return add_unknown_codes(client, schema, report)
 
 
 def retire_snapshot(

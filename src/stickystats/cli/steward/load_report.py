@@ -17,6 +17,9 @@ def print_load_warnings(report: "LoadReport") -> None:
         print_warning(f"no row has a value in these columns: {', '.join(empty)}")
     for name, table in report.events.items():
         _warn_of_replaced_values(f"{name}.", table.invalid_counts, table.rare_counts)
+        for column, codes in table.unknown_codes.items():
+            if codes:
+                _warn_of_unknown_codes(f"{name}.{column}", codes, table.code_counts[column])
         if table.dropped_count:
             causes = "; ".join(f"{text} ({count:,})" for text, count in table.drop_causes.items())
             print_warning(f"table {name}: dropped {table.dropped_count:,} invalid events: {causes}")
@@ -65,6 +68,15 @@ def _warn_of_replaced_values(
         print_warning(
             f"column {prefix}{column}: {count:,} undeclared values were loaded as its rare_value"
         )
+
+
+def _warn_of_unknown_codes(column: str, codes: list[str], counts: dict[str, int]) -> None:
+    event_share = _format_share(sum(counts[code] for code in codes), sum(counts.values()))
+    examples = sorted(codes, key=counts.__getitem__, reverse=True)[:5]
+    print_warning(
+        f"column {column}: the vocabulary lacks {_format_share(len(codes), len(counts))} of its "
+        f"codes, in {event_share} of its events; most common: {', '.join(examples)}"
+    )
 
 
 def _format_share(count: int, total: int) -> str:

@@ -36,6 +36,7 @@ class TableReport(msgspec.Struct, frozen=True):
     invalid_counts: dict[str, int]  # As in LoadReport.
     rare_counts: dict[str, int]
     code_counts: dict[str, dict[str, int]]  # Per code column and code, before thinning.
+    unknown_codes: dict[str, list[str]] = {}  # Per code column; see steward/unknown_codes.py.
 
 
 @dataclass(frozen=True)

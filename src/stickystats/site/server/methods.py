@@ -21,6 +21,7 @@ from stickystats.site.state.offers import Approval
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20
+MAX_LOOKUP_CODES = 5000
 LEDGER_PAGE_SIZE = 256  # A page of a long ledger holds the event loop for about 4 ms.
 
 ResponseT = TypeVar("ResponseT")
@@ -204,6 +205,14 @@ class InstallStore(Request[None], frozen=True):
 
 class DiscardUpload(Request[None], frozen=True):
     upload_id: UploadId
+
+
+class FindKnownCodes(Request[list[str]], frozen=True):
+    """Return those of `codes` that the vocabulary with `digest` has."""
+
+    digest: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    system: Name
+    codes: Annotated[list[str], msgspec.Meta(max_length=MAX_LOOKUP_CODES)]
 
 
 class EraseRetiredStores(Request[None], frozen=True):

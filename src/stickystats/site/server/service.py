@@ -21,6 +21,7 @@ from stickystats.site.server.backup_marker import (
 )
 from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.check_workers import CheckWorkers
+from stickystats.site.server.code_lookup import register_code_lookup
 from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
 from stickystats.site.server.history_server import HistoryServer
@@ -36,6 +37,7 @@ from stickystats.site.server.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import decode_genesis
 from stickystats.site.state.logical_view import create_logical_view
+from stickystats.store.vocabulary.directory import VocabularyDirectory
 from stickystats.vocabulary_sync import VocabularySync
 
 logger = logging.getLogger(__name__)
@@ -122,6 +124,7 @@ def _start_services(
     key_replacement.register_methods(transport)
     StewardServer(replica, store_sync, drift_monitor, key_replacement).register_methods(transport)
     HistoryServer(replica).register_methods(transport)
+    register_code_lookup(transport, VocabularyDirectory(config.data_directory))
     health = SiteHealth(
         replica, transport, store_sync.copies, confirmation, store_sync.migration_statuses, workers
     )

@@ -1,0 +1,46 @@
+"""The share of a load's codes that the pinned vocabulary lacks. Only replicas have that file."""
+
+import logging
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from stickystats.query.events.vocabulary import get_vocabulary_system
+from stickystats.query.schema.model import Schema
+from stickystats.runtime.net.rpc import RpcError
+from stickystats.site.server.methods import MAX_LOOKUP_CODES, FindKnownCodes
+from stickystats.steward.client import StewardClient
+
+if TYPE_CHECKING:
+    from stickystats.ingest.load import LoadReport
+
+logger = logging.getLogger(__name__)
+
+
+def add_unknown_codes(client: StewardClient, schema: Schema, report: "LoadReport") -> "LoadReport":
+    """Data may have such codes, so an unavailable vocabulary causes only a warning."""
+    if schema.vocabulary is None:
+        return report
+    events = dict(report.events)
+    try:
+        for table in (table for table in schema.tables if table.name in events):
+            counts = events[table.name].code_counts
+            unknown_codes = {
+                it.name: _list_unknown_codes(client, schema.vocabulary, system, [*counts[it.name]])
+                for it in table.columns
+                if (system := get_vocabulary_system(it))
+            }
+            events[table.name] = replace(events[table.name], unknown_codes=unknown_codes)
+    except RpcError as error:
+        logger.warning("warning: the codes were not compared with the vocabulary: %s", error)
+    return replace(report, events=events)
+
+
+def _list_unknown_codes(
+    client: StewardClient, digest: str, system: str, codes: list[str]
+) -> list[str]:
+    known_codes = set()
+    for start in range(0, len(codes), MAX_LOOKUP_CODES):
+        page = codes[start : start + MAX_LOOKUP_CODES]
+        known_codes.update(client.call_leader(FindKnownCodes(digest, system, page)))
+    return [code for code in codes if code not in known_codes]
