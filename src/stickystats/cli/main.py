@@ -27,7 +27,7 @@ COMMAND_MODULES = {
     "cohort": "analyst.cohort",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("analyst.requests", "analyst.releases", "demo")
+TOP_LEVEL_MODULES = ("analyst.requests", "analyst.releases", "analyst.codes", "demo")
 CLIENT_MODULES = ("analyst.requests", "analyst.releases", "analyst.derive", "operator.analysts")
 
 

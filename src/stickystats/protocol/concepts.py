@@ -4,7 +4,7 @@ import msgspec
 
 DEFAULT_CONCEPT_LIMIT = 20
 MAX_CONCEPT_LIMIT = 1000
-MAX_LISTED_CODES = 300  # They fit a request line of 8 KiB.
+RELATIONS = ("parents", "children", "maps_to")
 
 
 class Concept(msgspec.Struct, frozen=True):
@@ -23,8 +23,6 @@ class Concept(msgspec.Struct, frozen=True):
     child_count: int
 
 
-class ConceptDetails(msgspec.Struct, frozen=True):
-    concept: Concept
-    parents: list[Concept]
-    children: list[Concept]
-    maps_to: list[Concept]
+class ConceptList(msgspec.Struct, frozen=True):
+    concepts: list[Concept]
+    has_vocabulary: bool

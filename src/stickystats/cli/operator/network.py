@@ -21,6 +21,7 @@ from stickystats.cli.common.options import (
 )
 from stickystats.cli.common.output import print_json, print_table
 from stickystats.cli.operator import ledgers
+from stickystats.cli.operator.vocabulary import VocabularyOption
 from stickystats.cluster import network
 from stickystats.cluster.certificates.site_keys import load_public_keys
 from stickystats.cluster.network import DEFAULT_TIMEOUT_S, OperatorClient
@@ -69,11 +70,12 @@ def create_dataset(
     directory: CoordinatorDirectory,
     schema_file: SchemaFile,
     unit: Annotated[BudgetUnit, typer.Option(help="Of every budget; final.")] = BudgetUnit.rho,
+    vocabulary: VocabularyOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Create a dataset with an empty roster."""
     schema = load_schema(schema_file)
-    OperatorClient(directory, timeout_s).create_dataset(schema, unit.value)
+    OperatorClient(directory, timeout_s).create_dataset(schema, unit.value, vocabulary)
     print(f"Created dataset {schema.dataset}, with budgets in {unit}.")
     print(f"Next: stickystats network roster {directory} --dataset {schema.dataset} --add SITE")
 
@@ -82,11 +84,12 @@ def create_dataset(
 def extend_schema(
     directory: CoordinatorDirectory,
     schema_file: SchemaFile,
+    vocabulary: VocabularyOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Offer a schema version that adds columns, category values or code declarations."""
     schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
-    client.extend_schema(schema)
+    client.extend_schema(schema, vocabulary)
     _print_dataset(client.get_dataset(schema.dataset))
 
 

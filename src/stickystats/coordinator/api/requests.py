@@ -48,6 +48,14 @@ def get_integer_parameter(
     return int(text)
 
 
+def get_text_parameter(request: ApiRequest, name: str, max_length: int) -> str:
+    text = request.query.get(name, "")
+    if len(text) > max_length or not text.replace("\t", " ").isprintable():
+        detail = f"`{name}` must have at most {max_length} printable characters"
+        raise Problem("invalid_request", detail)
+    return text
+
+
 def get_idempotency_key(request: ApiRequest) -> str | None:
     key = request.idempotency_key
     if key is None or (0 < len(key) <= MAX_IDEMPOTENCY_KEY_LENGTH and key.isprintable()):

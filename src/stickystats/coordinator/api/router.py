@@ -10,6 +10,7 @@ from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.endpoints.analysts import AnalystHandlers
 from stickystats.coordinator.api.endpoints.catalogue import CatalogueHandlers
+from stickystats.coordinator.api.endpoints.codes import CodeHandlers
 from stickystats.coordinator.api.endpoints.datasets import DatasetHandlers
 from stickystats.coordinator.api.endpoints.estimates import EstimateHandlers
 from stickystats.coordinator.api.endpoints.releases import ReleaseHandlers
@@ -96,6 +97,7 @@ class Router:
             **SavedReleaseHandlers(backend, authenticator, queues).get_routes(),
             **StatusHandlers(backend, authenticator).get_routes(),
             **DatasetHandlers(backend, authenticator).get_routes(),
+            **CodeHandlers(backend, authenticator, queues, get_vocabulary).get_routes(),
             **AnalystHandlers(backend, authenticator).get_routes(),
         }
 

@@ -6,7 +6,7 @@ from itertools import chain, pairwise
 
 import numpy as np
 
-from stickystats.protocol.concepts import Concept, ConceptDetails
+from stickystats.protocol.concepts import Concept
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.store.vocabulary.reader import Indexes, VocabularyFile
 from stickystats.store.vocabulary.words import CODE_WORD_PREFIX, split_words
@@ -23,9 +23,9 @@ def search_concepts(
 ) -> list[Concept]:
     """Return the concepts whose code is `text`, whose name has its words, or whose code it starts.
 
-    Only those of `systems` count, unless the file has none of them. An empty `domain` means any.
+    An empty `systems` or `domain` means any.
     """
-    systems = list(filter(file.has_system, systems)) or list(file.header.contents.first_indexes)
+    systems = _select_systems(file, systems)
     is_allowed = np.array(
         [
             kind.system in systems and domain.lower() in ("", kind.domain.lower())
@@ -42,27 +42,20 @@ def search_concepts(
     return [_read_concept(file, index) for index in list(indexes)[:limit]]
 
 
-def find_concepts(file: VocabularyFile, system: str, codes: Collection[str]) -> list[Concept]:
-    return [_read_concept(file, index) for index in _find_codes(file, system, codes)]
+def find_concepts(
+    file: VocabularyFile, codes: Collection[str], systems: Sequence[str], relation: str, limit: int
+) -> list[Concept]:
+    """Return the known concepts among `codes` or, with one of RELATIONS, their neighbours."""
+    systems = _select_systems(file, systems)
+    indexes = [index for system in systems for index in _find_codes(file, system, codes)]
+    if relation:
+        lists = (file.get_list(relation, index)[:limit].tolist() for index in indexes)
+        indexes = list(dict.fromkeys(chain.from_iterable(lists)))
+    return [_read_concept(file, index) for index in indexes[:limit]]
 
 
-def find_concept_details(
-    file: VocabularyFile, system: str, code: str, limit: int, offset: int
-) -> ConceptDetails | None:
-    """`limit` applies to each list, and `offset` to the children."""
-    if not (indexes := _find_codes(file, system, [code])):
-        return None
-
-    def read_concepts(relation: str, start: int = 0) -> list[Concept]:
-        related = file.get_list(relation, indexes[0])[start : start + limit]
-        return [_read_concept(file, index) for index in related.tolist()]
-
-    return ConceptDetails(
-        _read_concept(file, indexes[0]),
-        read_concepts("parents"),
-        read_concepts("children", offset),
-        read_concepts("maps_to"),
-    )
+def _select_systems(file: VocabularyFile, systems: Sequence[str]) -> Sequence[str]:
+    return systems or list(file.header.contents.first_indexes)
 
 
 def _find_codes(file: VocabularyFile, system: str, texts: Collection[str]) -> list[int]:

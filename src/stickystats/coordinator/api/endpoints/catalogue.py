@@ -13,8 +13,8 @@ from stickystats.coordinator.api.messages import (
     ApiResponse,
     Routes,
 )
-from stickystats.coordinator.api.requests import get_integer_parameter
-from stickystats.coordinator.api.responses import Problem, create_json_response
+from stickystats.coordinator.api.requests import get_integer_parameter, get_text_parameter
+from stickystats.coordinator.api.responses import create_json_response
 from stickystats.coordinator.server.search import (
     SchemaVersion,
     Search,
@@ -35,14 +35,6 @@ ID_PREFIX_PATTERN = "^[0-9a-fA-F]{12,64}$"
 # For entries that are read from the records: those that are not indexed yet, and the matches.
 MAX_SCANNED_ENTRIES = 2048
 MAX_SCANNED_BYTES = 2 << 20
-
-
-def _get_text_parameter(request: ApiRequest, name: str, max_length: int) -> str:
-    text = request.query.get(name, "")
-    if len(text) > max_length or not text.replace("\t", " ").isprintable():
-        detail = f"`{name}` must have at most {max_length} printable characters"
-        raise Problem("invalid_request", detail)
-    return text
 
 
 class CatalogueHandlers:
@@ -67,8 +59,8 @@ class CatalogueHandlers:
         caller = await self._authenticator.authenticate_caller(request)
         limit = get_integer_parameter(request, "limit", DEFAULT_LIMIT, 1, MAX_LIMIT)
         before = get_integer_parameter(request, "before", MAX_NUMBER, 0, MAX_NUMBER)
-        words = _get_text_parameter(request, "search", MAX_SEARCH_LENGTH).casefold().split()
-        where = _get_text_parameter(request, "where", MAX_FILTER_LENGTH)
+        words = get_text_parameter(request, "search", MAX_SEARCH_LENGTH).casefold().split()
+        where = get_text_parameter(request, "where", MAX_FILTER_LENGTH)
         if dataset := request.query.get("dataset"):
             self._backend.machine.registry.get_dataset(dataset)
         filters = await self._canonicalize_filter(caller.name, dataset, where) if where else ()

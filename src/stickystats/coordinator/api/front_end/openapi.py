@@ -11,6 +11,7 @@ from stickystats.coordinator.api import requests
 from stickystats.coordinator.api.endpoints import catalogue
 from stickystats.coordinator.api.endpoints.datasets import DEFAULT_DELTA
 from stickystats.coordinator.api.front_end.schemas import (
+    BOOLEAN,
     ID,
     INTEGER,
     NUMBER,
@@ -23,6 +24,7 @@ from stickystats.coordinator.api.front_end.schemas import (
 )
 from stickystats.coordinator.api.front_end.server import convert_response
 from stickystats.coordinator.api.responses import PROBLEM_CONTENT_TYPE, create_json_response
+from stickystats.protocol.concepts import MAX_CONCEPT_LIMIT, RELATIONS
 
 _ERROR_DESCRIPTIONS = {
     400: "`invalid_request`",
@@ -111,6 +113,30 @@ _CATALOGUE_PARAMETERS = (
     ),
     _create_parameter("before", INTEGER | {"minimum": 0}, "The `next` of the previous page."),
 )
+_CONCEPT = create_object(
+    system=STRING,
+    code=STRING,
+    name=STRING,
+    domain=STRING,
+    source_vocabulary=STRING,
+    source_code=STRING,
+    concept_class=STRING,
+    is_standard=BOOLEAN,
+    is_valid=BOOLEAN,
+    descendant_count=INTEGER,
+    child_count=INTEGER,
+)
+_CONCEPTS = create_array(_CONCEPT)
+_CODE_PARAMETERS = (
+    _create_parameter("search", STRING, "A code, or words of a name."),
+    _create_parameter("codes", STRING, "Instead of `search`: codes, separated by commas."),
+    _create_parameter("relation", {"enum": list(RELATIONS)}, "List these of `codes` instead."),
+    _create_parameter("system", STRING, "By default, the systems of the dataset's columns."),
+    _create_parameter("domain", STRING, "With `search`: only concepts of this domain."),
+    _create_parameter(
+        "limit", INTEGER | {"minimum": 1, "maximum": MAX_CONCEPT_LIMIT}, "The most to return."
+    ),
+)
 
 # fmt: off
 _OPERATIONS = (
@@ -138,6 +164,8 @@ _OPERATIONS = (
                "DefaultQuota", (404,), body="NewDefaultQuota", role="administrator"),
     _Operation("DELETE /v1/datasets/{name}/default-quota", "resetDefaultQuota",
                "Make the default quota automatic", "DefaultQuota", (404,), role="administrator"),
+    _Operation("GET /v1/datasets/{name}/codes", "listConcepts", "Search the dataset's vocabulary",
+               create_object(concepts=_CONCEPTS, has_vocabulary=BOOLEAN), (404,), _CODE_PARAMETERS),
     _Operation("GET /v1/rosters/{id}", "getRoster", "Get the sites' public keys", "Roster", (404,)),
     _Operation("GET /v1/sites", "listSites", "List sites and whether each is up", "Sites"),
     _Operation("GET /v1/me", "getCaller", "Get the caller's role and quotas", "Analyst"),
