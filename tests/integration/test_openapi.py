@@ -101,6 +101,7 @@ def test_every_operation_succeeds_as_described(api):
     api.call_route("GET /v1/releases/{id}", 200, document["id"])
     api.call_route("GET /v1/releases/{id}/request", 200, document["id"])
     api.call_route("POST /v1/releases/{id}/intervals", 200, document["id"], INTERVAL_REQUEST)
+    api.call_route("GET /v1/datasets/{name}/codes", 200, "patients", query="search=aspirin")
     api.call_route("GET /v1/rosters/{id}", 200, document["roster"])
     api.call_route("GET /v1/datasets/{name}", 200, "patients", query="delta=1e-8")
     api.call_route("POST /v1/analysts", 200, body={"name": "ada", "quota": {"patients": 1}})

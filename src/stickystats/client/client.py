@@ -60,6 +60,12 @@ from stickystats.client.statistics import (
     Variance,
     encode_request,
 )
+from stickystats.protocol.concepts import (
+    DEFAULT_CONCEPT_LIMIT,
+    MAX_CONCEPT_LIMIT,
+    Concept,
+    ConceptList,
+)
 from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
 CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
@@ -278,6 +284,38 @@ class Client:
 
     def list_datasets(self) -> list[Dataset]:
         return self._call_api("GET", "/v1/datasets", dict[str, list[Dataset]])["datasets"]
+
+    def search_codes(
+        self,
+        dataset: str,
+        text: str,
+        *,
+        system: str = "",
+        domain: str = "",
+        limit: int = DEFAULT_CONCEPT_LIMIT,
+    ) -> list[Concept]:
+        """Search the dataset's vocabulary for a code, or for words of a name. It is free."""
+        return self._list_concepts(dataset, search=text, system=system, domain=domain, limit=limit)
+
+    def get_concepts(
+        self,
+        dataset: str,
+        *codes: str,
+        system: str = "",
+        relation: str = "",
+        limit: int = MAX_CONCEPT_LIMIT,
+    ) -> list[Concept]:
+        """Return the known `codes`, or their `relation`: "parents", "children" or "maps_to"."""
+        return self._list_concepts(
+            dataset, codes=",".join(codes), system=system, relation=relation, limit=limit
+        )
+
+    def _list_concepts(self, dataset: str, **parameters: str | int) -> list[Concept]:
+        path = f"{_build_path('datasets', dataset)}/codes?{urlencode(parameters)}"
+        result = self._call_api("GET", path, ConceptList)
+        if not result.has_vocabulary:
+            raise ValueError(f"dataset {dataset!r} has no vocabulary")
+        return result.concepts
 
     def get_roster(self, roster_id: str) -> dict[str, Any]:
         """Return the site names and public keys of the roster that a document names."""

@@ -130,7 +130,9 @@ _CONCEPTS = create_array(_CONCEPT)
 _CODE_PARAMETERS = (
     _create_parameter("search", STRING, "A code, or words of a name."),
     _create_parameter("codes", STRING, "Instead of `search`: codes, separated by commas."),
-    _create_parameter("relation", {"enum": list(RELATIONS)}, "List these of `codes` instead."),
+    _create_parameter(
+        "relation", STRING | {"enum": list(RELATIONS)}, "List these of `codes` instead."
+    ),
     _create_parameter("system", STRING, "By default, the systems of the dataset's columns."),
     _create_parameter("domain", STRING, "With `search`: only concepts of this domain."),
     _create_parameter(
