@@ -14,6 +14,7 @@ from stickystats.ingest.formats.source import (
     check_header_conflicts,
     get_required_names,
 )
+from stickystats.ingest.omop.sources import PERSON_TABLE, open_export
 from stickystats.ingest.sql.source import SqlSource
 from stickystats.ingest.values.nulls import check_null_columns
 from stickystats.protocol.source_file import SourceFile
@@ -36,6 +37,18 @@ class Inputs:
 def open_inputs(
     paths: Sequence[Path], schema: Schema, options: LoadOptions, work_directory: Path
 ) -> Iterator[Inputs]:
+    if directory := options.omop_directory:
+        if paths or options.event_paths or options.sql_file:
+            raise LoadError("--omop reads every table, so omit PATH, --events and --sql")
+        if not directory.is_dir():
+            raise LoadError(f"--omop {directory} is not a directory")
+        missing_tables = {
+            get_event_table(schema, name, "--missing-table").name for name in options.missing_tables
+        }
+        files = describe_sources([directory])
+        event_sources = open_export(directory, schema, missing_tables, options)
+        yield Inputs(event_sources.pop(PERSON_TABLE), event_sources, files)
+        return
     paths_by_table = _group_event_paths(schema, options)
     event_files = describe_sources(dict.fromkeys(path for _, path in options.event_paths))
     event_sources = {

@@ -19,6 +19,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     """How to read the sources. Error messages name the command-line flag beside each field."""
 
     event_paths: tuple[tuple[str, Path], ...] = ()  # --events, each a table's name and a path
+    omop_directory: Path | None = None  # --omop
     missing_tables: tuple[str, ...] = ()  # --missing-table
     invalid_events: Literal["error", "drop"] = "error"  # --invalid-events
     null_tokens: tuple[str, ...] = ()  # --null, each TOKEN or COLUMN=TOKEN

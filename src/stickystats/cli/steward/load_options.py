@@ -59,6 +59,10 @@ def _create_load_options(
         list[str] | None,
         _create_option("--events", "NAME=PATH", "An event table's file or directory. Repeatable."),
     ] = None,
+    omop_directory: Annotated[
+        Path | None,
+        _create_option("--omop", "DIRECTORY", "An OMOP CDM export, instead of PATH and --events."),
+    ] = None,
     missing_tables: Annotated[
         list[str] | None,
         _create_option(
@@ -137,6 +141,7 @@ def _create_load_options(
     }
     return LoadOptions(
         event_paths=tuple(map(_parse_event_path, event_paths or ())),
+        omop_directory=omop_directory,
         missing_tables=tuple(missing_tables or ()),
         null_tokens=tuple(null_tokens or ()),
         exact_spelling_columns=tuple(exact_spelling_columns or ()),
@@ -185,7 +190,9 @@ def add_draft_options(command: Command) -> Command:
     """As `add_load_options`, but without `--inputs`, which `schema draft` defines as a flag."""
     factories = {"options": _create_load_options}
     return expand_parameters(
-        _unwind_on_signal()(command), factories, ["inputs_file", "missing_tables", "invalid_events"]
+        _unwind_on_signal()(command),
+        factories,
+        ["inputs_file", "omop_directory", "missing_tables", "invalid_events"],
     )
 
 

@@ -57,6 +57,16 @@ def draft_schema(
     )
 
 
+@app.command("omop")
+def print_omop_schema() -> None:
+    """Print the schema that `site publish --omop` loads and ATLAS definitions read."""
+    import tomli_w
+
+    from stickystats.atlas.omop import build_omop_document
+
+    print(tomli_w.dumps(build_omop_document()), end="")
+
+
 def _print_draft(text: str, warnings: list[str]) -> None:
     sys.stdout.buffer.write(text.encode())  # TOML is UTF-8 in every locale.
     for warning in warnings:
