@@ -43,8 +43,8 @@ class CodeHandlers:
 
     async def list_concepts(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
-        schema = self._get_current_schema(request.match_info["name"])
         limit = get_integer_parameter(request, "limit", DEFAULT_CONCEPT_LIMIT, 1, MAX_CONCEPT_LIMIT)
+        schema = self._get_current_schema(request.match_info["name"])
         codes = get_text_parameter(request, "codes", MAX_CODE_LIST_LENGTH)
         text, relation, system, domain = (
             get_text_parameter(request, name, MAX_SEARCH_LENGTH)
