@@ -113,6 +113,7 @@ class SnapshotView(Message, frozen=True):
     is_retired: bool
     encrypted_fingerprint: bytes = b""  # Only the site can decrypt it, after a rollback.
     missing_schema_digest: bytes = b""  # Set while `schema_version` is 0, after a restore.
+    missing_tables: tuple[Name, ...] = ()  # The event tables that its export lacks.
 
 
 class DatasetView(Message, frozen=True):

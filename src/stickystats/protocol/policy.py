@@ -58,6 +58,17 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     return None
 
 
+def check_missing_tables(
+    snapshot: str, missing_tables: Sequence[str], draws: Iterable[Draw]
+) -> Refusal | None:
+    """Refuse draws that read a table which the snapshot lacks: they would count no event."""
+    for draw in draws if missing_tables else ():
+        if names := [name for name in missing_tables if name in draw.columns]:
+            detail = f"snapshot {snapshot} was published without the event table {names[0]}"
+            return Refusal("site_policy", detail)
+    return None
+
+
 def count_possible_colluders(max_colluding: int, approved: Roster | None, roster: Roster) -> int:
     """Return how many sites of `roster` may collude, if `max_colluding` of `approved` may.
 

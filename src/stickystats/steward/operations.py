@@ -131,6 +131,7 @@ def publish_snapshot(
             source_reports,
             is_unwatched,
             expected_snapshot=status.current_snapshot or "",
+            missing_tables=report.missing_tables,
         )
         event_number = _submit_publication(client, command, check_refresh)
         erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}

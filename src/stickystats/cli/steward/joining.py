@@ -21,7 +21,12 @@ from stickystats.cli.steward.coordinator_timeout import tolerate_coordinator_tim
 from stickystats.client.columns import format_value
 from stickystats.privacy.amounts import parse_cost
 from stickystats.protocol.roster import Roster, get_key_fingerprint, get_roster_id
-from stickystats.query.schema.model import DEFAULT_MAX_ROW_CODES, decode_schema, encode_schema
+from stickystats.query.schema.model import (
+    DEFAULT_MAX_ROW_CODES,
+    SETTING_DEFAULTS,
+    decode_schema,
+    encode_schema,
+)
 from stickystats.site.state.offers import Approval
 from stickystats.steward import operations as steward
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
@@ -180,9 +185,12 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         offer["schema"] = {
             "version": len(approval.schemas),
             "key": schema["key"],
-            "columns": _compare_columns(previous.get("columns", {}), schema["columns"]),
+            "columns": _compare_columns(_list_declarations(previous), _list_declarations(schema)),
             "max_row_codes": schema["max_row_codes"],
             "previous_max_row_codes": previous.get("max_row_codes"),
+            "event_settings": _compare_fields(
+                _get_event_settings(previous), _get_event_settings(schema)
+            ),
         }
     return offer
 
@@ -190,6 +198,18 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
 def _describe_schema(encoded: bytes) -> dict[str, Any]:
     schema = decode_schema(encoded)
     return {**msgspec.json.decode(encode_schema(schema)), "max_row_codes": schema.max_row_codes}
+
+
+def _list_declarations(schema: dict[str, Any]) -> dict[str, Any]:
+    """Return every column's declaration. That of an event table has the name TABLE.COLUMN."""
+    tables = schema.get("events", {})
+    columns = {f"{table}.{name}": it for table in tables for name, it in tables[table].items()}
+    return {**schema.get("columns", {}), **columns}
+
+
+def _get_event_settings(schema: dict[str, Any]) -> dict[str, Any]:
+    names = ("observation_periods", "max_events", "excess_events")
+    return {name: schema.get(name, SETTING_DEFAULTS[name]) for name in names}
 
 
 def _describe_roster(previous: Roster | None, roster: Roster) -> dict[str, Any]:
@@ -258,6 +278,8 @@ def _print_offer(offer: dict[str, Any]) -> None:
                 f"  WEAKER PRIVACY: max_row_codes is {schema['max_row_codes']:,}. Response times "
                 f"can reveal a patient with far more than {DEFAULT_MAX_ROW_CODES:,} codes."
             )
+        for name, change in schema["event_settings"].items():
+            print(f"  {name} changes from {change['old'] or 'none'} to {change['new']}")
         for column in schema["columns"]:
             if column["added_values"] is None:
                 fields = ", ".join(f"{key} {value}" for key, value in column["definition"].items())

@@ -115,7 +115,7 @@ class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
 
 
 # The encoding omits a setting that has its default, so that older schemas keep their digests.
-_SETTING_DEFAULTS = {
+SETTING_DEFAULTS = {
     field.name: field.default
     for field in msgspec.structs.fields(Schema)
     if not field.required and field.name != "tables"
@@ -142,7 +142,7 @@ def load_schema(path: Path | str) -> Schema:
 def encode_schema(schema: Schema) -> bytes:
     """Return the schema as JSON with the structure of its TOML file."""
     fields = {"format": SCHEMA_FORMAT, "dataset": schema.dataset, "key": schema.key}
-    for name, default in _SETTING_DEFAULTS.items():
+    for name, default in SETTING_DEFAULTS.items():
         if getattr(schema, name) != default:
             fields[name] = getattr(schema, name)
     fields["columns"] = encode_columns(schema.columns)
@@ -238,7 +238,7 @@ def _build_schema(fields: _SchemaFields, is_encoded: bool) -> Schema:
     tables = build_event_tables(fields.events, fields.key, columns)
     if fields.observation_periods is not None:
         check_period_table(fields.observation_periods, tables)
-    settings = {name: getattr(fields, name) for name in _SETTING_DEFAULTS}
+    settings = {name: getattr(fields, name) for name in SETTING_DEFAULTS}
     return Schema(fields.dataset, fields.key, tuple(columns.values()), tables=tables, **settings)
 
 

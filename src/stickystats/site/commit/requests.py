@@ -13,6 +13,7 @@ from stickystats.protocol.messages import (
     decode_network_snapshot,
     get_restricted_ids,
 )
+from stickystats.protocol.policy import check_missing_tables
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
@@ -85,6 +86,9 @@ class RequestValidator:
                 draws.append(RequestedDraw(draw_id, definition, charge, columns))
         except (InvalidRequest, *DECODE_ERRORS) as error:
             return PrepareAttempt(*header, *requester, refusal=create_refusal(error)), []
+        missing_tables = dataset.snapshots[snapshot].missing_tables
+        if table_refusal := check_missing_tables(snapshot, missing_tables, draws):
+            return PrepareAttempt(*header, *requester, refusal=table_refusal), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
         is_clock_behind = call.time_ms - time_ms > MAX_CLOCK_SKEW_MS
         day = call.time_ms // MILLISECONDS_PER_DAY if is_clock_behind else 0

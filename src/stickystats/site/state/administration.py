@@ -294,6 +294,7 @@ class Administration:
             command.snapshot, Snapshot(command.as_of, command.schema_version, b"", binding)
         )
         snapshot.fingerprint, snapshot.is_repair_expected = command.fingerprint, False
+        snapshot.missing_tables = command.missing_tables
         dataset.set_current_snapshot(command.snapshot)
         if self._state.rules_version:
             fields = (self._state.chain_hash, binding, str(self._state.time_ms).encode())

@@ -39,6 +39,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     # A restore bound it to this schema, which the steward has not approved again.
     # Until that approval, `schema_version` is 0.
     missing_schema_digest: bytes = b""
+    missing_tables: tuple[str, ...] = ()  # The event tables that its export lacks.
 
 
 class Attempt(msgspec.Struct, forbid_unknown_fields=True):
@@ -213,6 +214,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
                     item.binding,
                     item.is_retired,
                     missing_schema_digest=item.missing_schema_digest,
+                    missing_tables=item.missing_tables,
                 )
                 for name, item in self.snapshots.items()
             },

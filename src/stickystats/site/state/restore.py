@@ -275,6 +275,7 @@ class Restoration:
         for name, remote in view.snapshots.items():
             if (local := dataset.snapshots.get(name)) is None:
                 local = Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
+                local.missing_tables = remote.missing_tables
                 # The rollback can have lost versions, so only a digest identifies the schema.
                 if digest := _get_schema_digest(view, remote):
                     local.schema_version, local.missing_schema_digest = 0, digest

@@ -9,13 +9,18 @@ from typing import NamedTuple
 
 from stickystats.coordinator.state.accounting.budgets import Sites
 from stickystats.coordinator.state.accounting.ledger import Ledger
-from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import Policy, Refusal
-from stickystats.protocol.policy import check_draws, check_period_cap, check_requester
+from stickystats.protocol.policy import (
+    check_draws,
+    check_missing_tables,
+    check_period_cap,
+    check_requester,
+)
 
 
 class _Draw(NamedTuple):
@@ -39,21 +44,27 @@ class SitePolicies:
         self._registry = registry
         # A cache, by dataset. Most sites share a policy, which is then checked once.
         self._groups: dict[str, tuple[Sites, dict[Policy, list[str]]]] = {}
+        self._missing_tables: dict[str, tuple[Network, dict[str, tuple[str, ...]]]] = {}
 
     def clear_cache(self) -> None:
-        """Call after a change of any site's policy."""
+        """Call after a change of any site's policy or snapshots."""
         self._groups.clear()
+        self._missing_tables.clear()
 
     def find_refusals(self, command: Admit, request: Request) -> dict[str, Refusal]:
         """Return, by site, why it would refuse. Only a site knows its spending in a period."""
         if command.columns is None:
             return {}
         unit = self._registry.get_dataset(request.dataset).unit
-        all_sites = self._archive.get_network(request.network_snapshot_id).record.sites
+        network = self._archive.get_network(request.network_snapshot_id)
         draws = [_Draw(format_amount(max(request.costs.values(), default=0)), command.columns)]
-        refusals: dict[str, Refusal] = {}
+        refusals = {
+            site: refusal
+            for site, tables in self._get_missing_tables(network).items()
+            if (refusal := check_missing_tables(network.snapshots_by_site[site], tables, draws))
+        }
         added_costs = None
-        for policy, sites in self._group_sites(request.dataset, all_sites).items():
+        for policy, sites in self._group_sites(request.dataset, network.record.sites).items():
             refusal = check_requester(policy, command.analyst, command.purpose)
             checks_cap = not (refusal or policy.is_paused) and policy.statistic_cap is not None
             if checks_cap and not self._state.rules_version:
@@ -73,6 +84,19 @@ class SitePolicies:
         if refusals := self.find_refusals(command, request):
             details = [f"{site}: {refusal.detail}" for site, refusal in refusals.items()]
             raise Refused("site_policy", describe_sites(details), tuple(refusals))
+
+    def _get_missing_tables(self, network: Network) -> dict[str, tuple[str, ...]]:
+        """Return the missing event tables of each site whose snapshot has any."""
+        dataset = network.record.dataset
+        cached_network, tables = self._missing_tables.get(dataset, (None, {}))
+        if cached_network is not network:
+            tables = {}
+            for site, name in network.snapshots_by_site.items():
+                view = self._registry.get_view(site, dataset)
+                if view and (snapshot := view.snapshots.get(name)) and snapshot.missing_tables:
+                    tables[site] = snapshot.missing_tables
+            self._missing_tables[dataset] = (network, tables)
+        return tables
 
     def _group_sites(self, dataset: str, sites: Sites) -> dict[Policy, list[str]]:
         cached_sites, groups = self._groups.get(dataset, (None, {}))
