@@ -28,5 +28,11 @@ setup(
             depends=sorted(glob("src/stickystats/store/scan/native/*.h")),
             extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden"],
         ),
+        Extension(
+            "stickystats.store.events._events",
+            sources=sorted(glob("src/stickystats/store/events/native/*.c")),
+            depends=sorted(glob("src/stickystats/store/*/native/*.h")),
+            extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden", "-fwrapv"],
+        ),
     ]
 )

@@ -243,7 +243,8 @@ def test_mutated_definition_is_refused_or_compiles():
 
 
 @pytest.mark.parametrize("level_count", [1, 3])
-def test_66_costly_criteria_are_within_the_limits(level_count):
+def test_only_the_work_limit_refuses_66_costly_criteria(level_count, monkeypatch):
+    monkeypatch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
     ages = iter(range(66))
 
     def build_criterion(**fields):

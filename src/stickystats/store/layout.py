@@ -14,6 +14,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from stickystats.store.events.layout import EventsLayout
 from stickystats.store.scan._scan import CHUNK_ROWS
 
 ROWS_NAME = "rows.bin"
@@ -45,12 +46,13 @@ class CodesColumn(msgspec.Struct, frozen=True):
     block_offsets_offset: int  # uint64[block]
 
 
-class Layout(msgspec.Struct, frozen=True):
+class Layout(msgspec.Struct, frozen=True, omit_defaults=True):
     zones_offset: int  # Zone[chunk]: see native/program.h.
     key_masks: dict[str, int]  # Per sort column, in the order of a Zone: its bits of the sort key.
     # Per scalar column, its ordinals as [chunk][plane], with the least significant plane first.
     planes_offsets: dict[str, int]
     codes_columns: dict[str, CodesColumn]
+    events: EventsLayout | None = None  # If the schema has event tables.
 
 
 def count_chunks(row_count: int, window_offset: int = CHUNK_ROWS) -> int:

@@ -101,7 +101,7 @@ def test_only_one_order_of_commutative_operands_is_accepted():
     assert len(errors) == 1 and "not canonical" in errors[0]
 
 
-@pytest.mark.parametrize(("length", "message"), [(20, "work per event"), (5000, "nesting depth")])
+@pytest.mark.parametrize(("length", "message"), [(20, "work per patient"), (5000, "nesting depth")])
 def test_site_bounds_the_work_of_a_small_form(length, message):
     unions = [build_node("union", index, index) for index in range(length)]
     with pytest.raises(TooLarge, match=message):

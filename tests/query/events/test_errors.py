@@ -189,11 +189,13 @@ def test_work_grows_with_the_events_that_a_window_is_applied_to():
         for source in ("first(d0)", "d0", "d1", "d5")
     ]
     assert works == sorted(set(works))
-    with pytest.raises(TooLarge, match="work per event"):
+    with pytest.raises(TooLarge, match="work per patient"):
         encode_text(f"exists({window.format('d12')})", definitions)
 
 
-def test_66_criteria_in_3_levels_are_valid():
+def test_only_the_work_limit_refuses_66_costly_criteria(monkeypatch):
+    monkeypatch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
+
     def build_criterion(level, days):
         nested = f" AND {build_criterion(level + 1, days)}" if level < 3 else ""
         inner, outer = f"e{level}", f"e{level - 1}"
@@ -204,3 +206,16 @@ def test_66_criteria_in_3_levels_are_valid():
 
     criteria = " AND ".join(build_criterion(1, days) for days in range(22))
     assert get_work(f"exists(union(drugs, conditions) e0 WHERE {criteria})") > 66
+
+
+def test_66_criteria_on_distinct_codes_in_3_levels_are_within_the_work_limit():
+    code_sets = {
+        f"s{index}": {"codes": [f"E{index + 10}*"], "allow_unknown": True} for index in range(66)
+    }
+    criteria = [
+        f"exists(conditions[s{index}] a WHERE a.start BETWEEN e.start - 365 AND e.start AND "
+        f"exists(conditions[s{index + 1}] b WHERE b.start > a.start AND "
+        f"exists(conditions[s{index + 2}] c WHERE c.start > b.start)))"
+        for index in range(0, 66, 3)
+    ]
+    assert get_work(f"exists(drugs e WHERE {' AND '.join(criteria)})", {}, code_sets) > 66

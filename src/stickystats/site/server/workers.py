@@ -11,6 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickystats.privacy.noise import add_noise
+from stickystats.query.events.vocabulary import VocabularySource
+from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.weight import is_heavy_release
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.store_copies import StoreKey
@@ -23,6 +25,7 @@ from stickystats.store.scan.splitting import CORE_COUNT
 
 LIGHT_SLOT_COUNT = min(4, CORE_COUNT)
 HEAVY_SLOT_COUNT = 4 if CORE_COUNT >= 8 else 1
+EVENT_SLOT_COUNT = 8  # An event release spends most of its time in its delay, without a core.
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +68,7 @@ class DrawWorkers:
         finish_job: Callable[[DrawJob, DrawValues], None],
         task_group: asyncio.TaskGroup,
         noise_key: bytes,
+        get_vocabulary: VocabularySource,
     ) -> None:
         self._replica = replica
         self._stores = stores
@@ -72,9 +76,14 @@ class DrawWorkers:
         self._finish_job = finish_job
         self._task_group = task_group
         self._noise_key = noise_key
+        self._get_vocabulary = get_vocabulary
         self.draw_count = 0
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
             LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT, self._run_batch, self._complete_task
+        )
+        # With threads of their own, event releases hold up no other. All of them are heavy.
+        self._event_scheduler: Scheduler[_Task, DrawValues] = Scheduler(
+            0, EVENT_SLOT_COUNT, self._draw_event_values, self._complete_task
         )
 
     def start_job(self, job: DrawJob, is_after_repair: bool = False) -> None:
@@ -83,10 +92,12 @@ class DrawWorkers:
             return
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)
         task = _Task(job, key, is_after_repair)
-        self._scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
+        scheduler = self._event_scheduler if job.has_events else self._scheduler
+        scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
 
     def close(self) -> None:
         self._scheduler.close()
+        self._event_scheduler.close()
 
     def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
         is_store_unavailable = isinstance(result, StoreUnavailable)
@@ -151,3 +162,16 @@ class DrawWorkers:
                 else:
                     results[job] = compute_noisy_values(true_values, job, self._noise_key)
         return [results.get(task.job, "retry") for task in tasks]
+
+    def _draw_event_values(self, tasks: list[_Task]) -> list[DrawValues]:
+        ((job, key, _),) = tasks
+        if not self._replica.is_job_needed(job):
+            return ["retry"]
+        if not isinstance(release := job.bind_events(self._get_vocabulary), BoundRelease):
+            return [release]
+        self._stores.record_scan(key)
+        with self._stores.acquire(key) as store:
+            if store.misses_undotted_codes(job.unpaid_statistics, self._noise_key):
+                return ["undotted"]
+            true_values = store.evaluate_events(release)
+        return [compute_noisy_values(true_values, job, self._noise_key)]

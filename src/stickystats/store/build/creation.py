@@ -3,11 +3,14 @@
 import mmap
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from stickystats.store.build.comparison import check_equal_rows
 from stickystats.store.build.event_input import EventLoader
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import StoreOutput
-from stickystats.store.build.writer import Table, count_rows, write_rows
+from stickystats.store.build.writer import Table, count_rows, write_layout, write_rows
+from stickystats.store.events.writer import write_events
 from stickystats.store.layout import ROWS_NAME
 from stickystats.store.manifest import Manifest, write_manifest
 from stickystats.store.options import LoadOptions, ProgressCallback
@@ -24,13 +27,17 @@ def create_store(
 ) -> Manifest:
     """Raises OSError, also if the device changed the file before it was hashed."""
     path = store_directory / ROWS_NAME
+    row_count = sum(count_rows(run, table.schema) for run in table.runs)
     with path.open("wb") as file:
         output = StoreOutput(file, work_directory, options)
-        _, positions = write_rows(table, output, on_progress)
-    if load_events is not None:
-        events = load_events(positions)
-        fingerprint = events.fingerprint
-    row_count = sum(count_rows(run, table.schema) for run in table.runs)
+        layout, positions = write_rows(table, output, on_progress)
+        if load_events is not None:
+            events = load_events(positions)
+            events_layout = write_events(
+                table.schema, events.tables, row_count, output, options, on_progress
+            )
+            layout, fingerprint = replace(layout, events=events_layout), events.fingerprint
+        write_layout(layout, output)
     manifest = write_manifest(
         store_directory, table.schema, row_count, fingerprint, options.limits_row_codes
     )

@@ -58,7 +58,7 @@ def _encode_block(rows: Array, ids: Array, code_count: int) -> Array:
     return np.concatenate([array.view(np.uint16) for array in arrays])
 
 
-def _write_vocabulary(output: StoreOutput, codes: list[bytes]) -> int:
+def write_vocabulary(output: StoreOutput, codes: list[bytes]) -> int:
     # A search reads as many bytes at each code as its key has.
     text_offset = output.append_array(
         np.frombuffer(b"".join(codes) + bytes(ALIGNMENT_BYTES), np.uint8)
@@ -83,5 +83,5 @@ def write_index(
     blocks = output.map_items(build_block, block_codes)
     block_offsets = np.array([output.append_array(block) for block in blocks], np.uint64)
     return CodesColumn(
-        len(codes), _write_vocabulary(output, codes), output.append_array(block_offsets)
+        len(codes), write_vocabulary(output, codes), output.append_array(block_offsets)
     )

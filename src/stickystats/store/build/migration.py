@@ -19,7 +19,7 @@ from stickystats.store.build.format_2 import Format2Table
 from stickystats.store.build.format_3 import Format3Table
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import Array, StoreOutput
-from stickystats.store.build.writer import Table, write_rows
+from stickystats.store.build.writer import Table, write_layout, write_rows
 from stickystats.store.disk_space import extend_file, get_reserved_bytes
 from stickystats.store.layout import ROWS_NAME
 from stickystats.store.manifest import (
@@ -125,7 +125,7 @@ class _Migration:
             table = self._read_old_table()
             while True:
                 output = _AllocatedOutput(file, work_directory, self.size_bytes)
-                size_bytes, _ = write_rows(table, output, ignore_progress)
+                size_bytes = write_layout(write_rows(table, output, ignore_progress)[0], output)
                 if size_bytes <= self.size_bytes:
                     break
                 self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes)

@@ -41,8 +41,8 @@ class Table(Protocol):
 
 def write_rows(
     table: Table, output: StoreOutput, on_progress: ProgressCallback
-) -> tuple[int, Array]:
-    """Return the size of the data file in bytes, and the position of each row of the runs."""
+) -> tuple[Layout, Array]:
+    """Return the layout for `write_layout`, and the position of each row of the runs."""
     columns = table.schema.columns
     on_progress(Progress("write", 0, len(columns)))
     writer = _Writer(table, output)
@@ -53,8 +53,13 @@ def write_rows(
         else:
             layout.planes_offsets[column.name] = writer.write_planes(column)
         on_progress(Progress("write", step, len(columns)))
+    return layout, writer.positions
+
+
+def write_layout(layout: Layout, output: StoreOutput) -> int:
+    """End the data file, and return its size in bytes."""
     encoded_layout = np.frombuffer(encode_layout(layout), np.uint8)
-    return output.append_array(encoded_layout) + len(encoded_layout), writer.positions
+    return output.append_array(encoded_layout) + len(encoded_layout)
 
 
 def count_rows(run: Run, schema: Schema) -> int:

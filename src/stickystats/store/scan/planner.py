@@ -4,9 +4,10 @@ Apart from file offsets and vocabulary sizes, which it only passes on, a program
 request and the schema alone.
 """
 
+import mmap
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from stickystats.query.canonical.predicate import (
     Predicate,
     RangeSet,
 )
+from stickystats.query.events.planning.vectors import CodeBounds
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
 from stickystats.query.statistics.work import (
@@ -87,13 +89,16 @@ class Program:
 class Planner:
     """Immutable, so threads share it."""
 
-    def __init__(self, schema: Schema, layout: Layout) -> None:
+    def __init__(
+        self, schema: Schema, layout: Layout, derived_planes: Mapping[str, mmap.mmap] | None = None
+    ) -> None:
+        """`derived_planes` has the planes of the columns of `schema` that are not stored."""
         self._schema = schema
         self._columns = {column.name: column for column in schema.columns}
         sort_keys = dict(zip(layout.key_masks, enumerate(layout.key_masks.values()), strict=True))
         self._planes = {
-            name: (offset, get_plane_count(self._columns[name]), sort_keys.get(name))
-            for name, offset in layout.planes_offsets.items()
+            name: (location, get_plane_count(self._columns[name]), sort_keys.get(name))
+            for name, location in {**layout.planes_offsets, **(derived_planes or {})}.items()
         }
         self._layout = layout
 
@@ -122,6 +127,17 @@ class Planner:
             _compile_lookups(program, prologue, index, lookups)
         program.instructions[:0] = prologue.instructions
         program.register_count = prologue.register_count
+        return program
+
+    def compile_bitmaps(self, bitmaps: Mapping[tuple[str, CodeBounds], mmap.mmap]) -> Program:
+        """The program sets the rows that have a code of each column and set in that bitmap."""
+        program, register = Program(uses_zones=False), FIRST_FREE_REGISTER
+        for (name, bounds), bitmap in bitmaps.items():
+            index = msgspec.structs.astuple(self._layout.codes_columns[name])
+            operand = (*index, False, NO_ROWS_REGISTER, bounds)
+            target = (ALL_ROWS_REGISTER, register, ALL_ROWS_REGISTER, False)
+            program.add_instruction(_scan.SELECT_CODES, target, operand)
+            program.add_instruction(_scan.ASSIGN_CASE, (register, *target[1:]), (bitmap, 1, 1))
         return program
 
     def _aggregate_cohorts(
@@ -160,10 +176,11 @@ class Planner:
     ) -> None:
         axes = []
         stride = cell_count = statistic.cell_count
-        for axis in statistic.axes:
+        for index, axis in enumerate(statistic.axes):
             stride //= axis.cell_count
             if isinstance(axis, CasesAxis):
-                axes.append(self._assign_cases(program, axis.cases, mask, free_register))
+                cases_axis = self._assign_cases(program, axis.cases, index, mask, free_register)
+                axes.append((*cases_axis, stride))
                 continue
             edges = axis.edges if isinstance(axis, EdgesAxis) else range(len(axis.values) + 1)
             cells = [NO_CELL, *range(len(edges) - 1), NO_CELL]
@@ -182,16 +199,21 @@ class Planner:
         program.add_instruction(_scan.AGGREGATE, (mask, mask, mask, False), operand, is_decoded)
 
     def _assign_cases(
-        self, program: Program, cases: Sequence[Predicate], mask: int, register: int
+        self,
+        program: Program,
+        cases: Sequence[Predicate],
+        axis_index: int,
+        mask: int,
+        register: int,
     ) -> Operand:
         """Write each row's cell to the case planes, last case first, and return their axis."""
         plane_count = len(cases).bit_length()
         for index, case in reversed(list(enumerate([*cases, TRUE]))):
             self._select_rows(program, case, (ALL_ROWS_REGISTER, register, mask, False))
             target = (register, register, mask, False)
-            program.add_instruction(_scan.ASSIGN_CASE, target, (index, plane_count))
+            program.add_instruction(_scan.ASSIGN_CASE, target, ((axis_index,), plane_count, index))
         cells = list(range(len(cases) + 1))
-        return None, plane_count, None, cells, cells, 1
+        return (axis_index,), plane_count, None, cells, cells
 
     def _encode_axis(
         self,

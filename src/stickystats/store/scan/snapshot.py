@@ -6,19 +6,28 @@ import random
 import threading
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import numpy.typing as npt
+from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Cost
 from stickystats.query.canonical.predicate import HasCode
+from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.planning.vectors import Vector
+from stickystats.query.events.work import get_patient_work
 from stickystats.query.schema.code_systems import CodeSystem
-from stickystats.query.schema.model import MAX_ROW_CODES, Schema
+from stickystats.query.schema.model import MAX_ROW_CODES, Column, Schema
+from stickystats.query.schema.units import MAX_MAGNITUDE
+from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic, check_statistic
+from stickystats.store.events.delay import sample_event_delay_s
+from stickystats.store.events.evaluation import EventEvaluation
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
     STORE_FORMAT,
@@ -29,7 +38,7 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.scan import _scan
-from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner
+from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner, Program
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.scan.undotted_codes import (
     iterate_undotted_systems,
@@ -47,6 +56,8 @@ _BASE_CODE_DELAY_S = 8e-3
 _DELAY_S_PER_CODE = 1e-6
 # Of the gamma distributions with one mean, this has the least Fisher information about a shift.
 _CODE_DELAY_SHAPE = 4
+
+_Result = TypeVar("_Result")
 
 _random = random.SystemRandom()
 
@@ -118,12 +129,21 @@ class Store:
         else:
             for statistic in chain.from_iterable(releases):
                 check_statistic(statistic, self.manifest.schema)
+        return self._run_verified(lambda file: self._scan_file(file, releases, hides_row_codes))
+
+    def evaluate_events(
+        self, release: BoundRelease, is_delayed: bool = True
+    ) -> list[npt.NDArray[np.int64]]:
+        """As `evaluate`, for a release with derived columns that is bound to the store's schema."""
+        return self._run_verified(lambda file: self._scan_events(file, release, is_delayed))
+
+    def _run_verified(self, scan_file: Callable[[_MappedFile], _Result]) -> _Result:
         # A mapping was verified at its version, so one check after the scan covers the scan.
         file = self._file or self._map_file(self._monitor.verify_files())
         while True:
             signature = file.signature
             try:
-                values = self._scan_file(file, releases, hides_row_codes)
+                values = scan_file(file)
             except (DamagedStore, LookupError, ValueError):
                 if (version := self._monitor.verify_files()) == file.version:
                     raise
@@ -169,6 +189,38 @@ class Store:
         self, file: _MappedFile, releases: Sequence[Sequence[Statistic]], hides_row_codes: bool
     ) -> list[list[npt.NDArray[np.int64]]]:
         program = file.planner.compile_program(releases)
+        output = self._run_program(file, program)
+        # On this thread, or the start of the next scan would show this one's end.
+        if delay_s := self._sample_scan_delay_s(program, hides_row_codes):
+            time.sleep(delay_s)
+        return [[output[part] for part in slices] for slices in program.output_slices]
+
+    def _scan_events(
+        self, file: _MappedFile, release: BoundRelease, is_delayed: bool
+    ) -> list[npt.NDArray[np.int64]]:
+        stored = self.manifest.schema
+        vectors = plan_program(release.nodes, stored)
+        columns = list(map(release.schema.get_column, release.nodes))
+        schema, planes = self._derive_columns(file, columns, vectors)
+        program = Planner(schema, file.layout, planes).compile_program([release.statistics])
+        output = self._run_program(file, program)
+        if is_delayed:
+            delay_s = sample_event_delay_s(get_patient_work(vectors, stored))
+            time.sleep(delay_s + self._sample_scan_delay_s(program, hides_row_codes=True))
+        return [output[part] for part in program.output_slices[0]]
+
+    def _derive_columns(
+        self, file: _MappedFile, columns: list[Column], vectors: list[Vector]
+    ) -> tuple[Schema, dict[str, mmap.mmap]]:
+        """Return the store's schema with `columns` added, and their planes."""
+        schema = self.manifest.schema
+        schema = replace(schema, columns=(*schema.columns, *map(_narrow_column, columns)))
+        evaluation = EventEvaluation(file.mapping, file.layout, schema, self.manifest.row_count)
+        return schema, evaluation.compute_planes(
+            vectors, lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps))
+        )
+
+    def _run_program(self, file: _MappedFile, program: Program) -> Output:
         row_count, window_offset = self.manifest.row_count, sample_window_offset()
         operands = (
             file.layout.zones_offset,
@@ -188,15 +240,15 @@ class Store:
                 )
             return output
 
-        output = sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
+        return sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
+
+    def _sample_scan_delay_s(self, program: Program, hides_row_codes: bool) -> float:
         delay_s = sample_delay_s(program.work)
         if hides_row_codes and program.lookups:
             manifest = self.manifest
             limit = manifest.schema.max_row_codes if manifest.limits_row_codes else MAX_ROW_CODES
             delay_s += sample_code_delay_s(limit)
-        if delay_s:  # On this thread, or the start of the next scan would show this one's end.
-            time.sleep(delay_s)
-        return [[output[part] for part in slices] for slices in program.output_slices]
+        return delay_s
 
     def _map_file(self, version: int) -> _MappedFile:
         """Map the file again after any change, since it may have been replaced."""
@@ -215,6 +267,13 @@ class Store:
                     raise DamagedStore(f"cannot read {path}: {error}") from error
                 self._file = _MappedFile(mapping, layout, planner, version, descriptor)
             return self._file
+
+
+def _narrow_column(column: Column) -> Column:
+    """Clamp a derived column to 63 planes. No statistic's literal is outside the new bounds."""
+    limit = 2 * MAX_MAGNITUDE
+    low, high = (max(-limit, min(bound, limit)) for bound in (column.minimum, column.maximum))
+    return replace(column, minimum=low, maximum=high)
 
 
 def sample_window_offset() -> int:

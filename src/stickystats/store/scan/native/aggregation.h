@@ -117,8 +117,8 @@ NOINLINE void tally_chunk(Block *block, const Aggregation *aggregation, size_t c
     FOR_EACH(index, aggregation->axis_count) {
         const Axis *axis = &aggregation->axes[index];
         add_cells(axis, get_planes(axis, block->index, chunk), cells);
+        FOR_EACH(row, CHUNK_ROWS) cells[row] = MIN(cells[row], cell_count);
     }
-    FOR_EACH(row, CHUNK_ROWS) cells[row] = MIN(cells[row], cell_count);
     size_t values_per_cell = aggregation->values_per_cell;
     if (values_per_cell == 1) {
         decode_flags(mask, flags);

@@ -39,7 +39,7 @@ static void run_instruction(Block *block, const Instruction *instruction) {
         break;
     case SELECT_CODES: select_codes(block, instruction, chunks); break;
     case SELECT_REGISTER: select_rows(instruction, chunks, instruction->other->chunks); break;
-    case ASSIGN_CASE: assign_case(instruction, chunks); break;
+    case ASSIGN_CASE: assign_case(block, instruction, chunks); break;
     case AGGREGATE:
         FOR_EACH_BIT(chunk, chunks) {
             Aggregation *aggregation = instruction->aggregation;

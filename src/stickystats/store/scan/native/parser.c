@@ -66,31 +66,43 @@ static Register *get_register(Parser *parser, PyObject *sequence, size_t index) 
     return &parser->program.registers[number];
 }
 
-static Chunk *get_case_planes(Parser *parser) {
-    size_t count = MAX_CASE_PLANES * BLOCK_CHUNKS;
-    if (!parser->case_planes)
-        parser->case_planes = memset(ALLOCATE(Chunk, count), 0, count * CHUNK_BYTES);
-    return parser->case_planes;
+/* The first two `fields` are a location and a plane count. A location is an offset in the mapping,
+ * (axis_index,) for the planes of a cases axis, or a buffer that the caller keeps open. */
+static Axis parse_planes(Parser *parser, PyObject *fields) {
+    PyObject *location = get_item(parser, fields, 0);
+    if (PyTuple_Check(location)) {
+        Chunk **planes = &parser->case_planes[get_integer(parser, location, 0, MAX_AXES - 1)];
+        size_t count = MAX_CASE_PLANES * BLOCK_CHUNKS;
+        if (!*planes) *planes = memset(ALLOCATE(Chunk, count), 0, count * CHUNK_BYTES);
+        return (Axis){*planes, .plane_count = get_integer(parser, fields, 1, MAX_CASE_PLANES)};
+    }
+    size_t plane_count = get_integer(parser, fields, 1, MAX_PLANES);
+    size_t size_bytes = parser->program.chunk_count * plane_count * CHUNK_BYTES;
+    Axis axis = {.block_stride = BLOCK_CHUNKS * plane_count, .plane_count = plane_count};
+    if (PyLong_Check(location)) {
+        axis.planes = parse_array(parser, fields, 0, size_bytes);
+        return axis;
+    }
+    Py_buffer buffer;
+    REQUIRE(PyObject_GetBuffer(location, &buffer, PyBUF_WRITABLE) == 0);
+    axis.planes = buffer.buf;
+    size_t buffer_size_bytes = (size_t)buffer.len;
+    PyBuffer_Release(&buffer);
+    REQUIRE(size_bytes <= buffer_size_bytes && (uintptr_t)axis.planes % LINE_BYTES == 0);
+    return axis;
 }
 
-/* (planes_offset or None for the case planes, plane_count, (sort_column, key_mask) or None,
- * starts, cells, stride) */
+/* (location, plane_count, (sort_column, key_mask) or None, starts, cells, stride) */
 static void parse_axis(Parser *parser, PyObject *fields, bool is_decoded, size_t cell_count,
                        Axis *axis) {
-    bool is_stored = get_item(parser, fields, 0) != Py_None;
-    size_t plane_count = get_integer(parser, fields, 1, is_stored ? MAX_PLANES : MAX_CASE_PLANES);
-    size_t size_bytes = parser->program.chunk_count * plane_count * CHUNK_BYTES;
+    *axis = parse_planes(parser, fields);
+    size_t plane_count = axis->plane_count;
     PyObject *starts = get_item(parser, fields, 3), *cells = get_item(parser, fields, 4);
     size_t count = get_length(parser, starts), stride = get_integer(parser, fields, 5, cell_count);
     REQUIRE(plane_count > 0 && count > 0);
-    *axis = (Axis){
-        .planes = is_stored ? parse_array(parser, fields, 0, size_bytes) : get_case_planes(parser),
-        .block_stride = is_stored ? BLOCK_CHUNKS * plane_count : 0,
-        .plane_count = plane_count,
-        .interval_count = count,
-        .starts = ALLOCATE(uint64_t, count + 1),
-        .cells = ALLOCATE(uint16_t, count),
-    };
+    axis->interval_count = count;
+    axis->starts = ALLOCATE(uint64_t, count + 1);
+    axis->cells = ALLOCATE(uint16_t, count);
     PyObject *sort_key = get_item(parser, fields, 2);
     if (sort_key != Py_None && !is_decoded && parser->program.window_offset != NO_WINDOW) {
         axis->spans = ALLOCATE(Span, STRIPE_CHUNKS);
@@ -154,6 +166,18 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     };
     parse_keys(parser, keys, lookup);
     return lookup;
+}
+
+bool parse_search(Parser *parser, PyObject *fields, Lookup *lookup) {
+    if (setjmp(parser->on_error)) return false;
+    PyObject *keys = get_item(parser, fields, 2);
+    lookup->code_count = get_integer(parser, fields, 0, INT32_MAX);
+    lookup->text_offsets = parse_array(parser, fields, 1, 8 * (lookup->code_count + 2));
+    lookup->key_count = get_length(parser, keys);
+    lookup->keys = ALLOCATE(Key, lookup->key_count);
+    lookup->ids = ALLOCATE(uint32_t, lookup->key_count);
+    parse_keys(parser, keys, lookup);
+    return true;
 }
 
 static Factor *add_factor(Parser *parser, Aggregation *aggregation, size_t max_term_count) {
@@ -263,11 +287,15 @@ static Instruction parse_instruction(Parser *parser, PyObject *fields) {
         break;
     case SELECT_CODES: instruction.lookup = parse_lookup(parser, operand); break;
     case SELECT_REGISTER: instruction.other = get_register(parser, fields, 6); break;
-    case ASSIGN_CASE:
-        instruction.case_planes = get_case_planes(parser);
-        instruction.case_index = get_integer(parser, operand, 0, NO_CELL);
-        instruction.case_plane_count = get_integer(parser, operand, 1, MAX_CASE_PLANES);
+    case ASSIGN_CASE: { /* (location, plane_count, case_index) */
+        REQUIRE(!PyLong_Check(get_item(parser, operand, 0)));
+        Axis axis = parse_planes(parser, operand);
+        instruction.case_planes = (Chunk *)axis.planes;
+        instruction.case_plane_count = axis.plane_count;
+        instruction.case_block_stride = axis.block_stride;
+        instruction.case_index = get_integer(parser, operand, 2, NO_CELL);
         break;
+    }
     case AGGREGATE:
         instruction.aggregation = parse_aggregation(parser, operand, instruction.is_decoded);
     }

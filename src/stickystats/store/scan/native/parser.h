@@ -15,7 +15,7 @@ typedef struct {
     size_t zones_offset;
     size_t register_count;
     Chunk *terms;      /* The factors of every aggregation share these. */
-    Chunk *case_planes;
+    Chunk *case_planes[MAX_AXES];
     void *allocations; /* A linked list. */
     jmp_buf on_error;
 } Parser;
@@ -23,6 +23,8 @@ typedef struct {
 /* The caller sets the fields before `terms`, and the program's mapping and sizes. Returns false
  * with an exception set. Call free_program in either case. */
 bool parse_program(Parser *parser, PyObject *instructions);
+/* As parse_program, for find_keys alone. `fields` are (code_count, text_offsets_offset, keys). */
+bool parse_search(Parser *parser, PyObject *fields, Lookup *lookup);
 void free_program(Parser *parser);
 
 #endif

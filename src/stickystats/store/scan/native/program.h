@@ -32,14 +32,14 @@
 #define MAX_SORT_COLUMNS 3
 #define NO_WINDOW (3 * CHUNK_ROWS) /* A window_offset at which no key bit is known. */
 
-#define MAX_AXES 3
+#define MAX_AXES 5
 #define MAX_PLANES 63
 #define MAX_CASE_PLANES 9
 #define MAX_MEASURE_PLANES 32
 #define MAX_TABLE_PLANES 16
 #define MAX_INDEX_PLANES 18
-/* The cell of a row that is not counted. A sum of MAX_AXES cells fits a uint16_t. */
-#define NO_CELL (UINT16_MAX / MAX_AXES)
+/* The cell of a row that is not counted. A sum of two cells fits a uint16_t. */
+#define NO_CELL (UINT16_MAX / 2)
 #define POSTING_GROUP_LENGTH 16
 
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -179,7 +179,7 @@ typedef struct {
         const Register *other;
         struct {
             Chunk *case_planes;
-            size_t case_index, case_plane_count;
+            size_t case_index, case_plane_count, case_block_stride;
         };
         Aggregation *aggregation;
     };

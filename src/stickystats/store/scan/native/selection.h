@@ -81,12 +81,13 @@ NOINLINE void select_codes(Block *block, const Instruction *instruction, unsigne
 }
 
 /* Sets the ordinal in the case planes to `case_index`, for the rows of the source register. */
-static void assign_case(const Instruction *instruction, unsigned chunks) {
+static void assign_case(const Block *block, const Instruction *instruction, unsigned chunks) {
     size_t case_index = instruction->case_index;
+    Chunk *planes = instruction->case_planes + block->index * instruction->case_block_stride;
     FOR_EACH_BIT(chunk, chunks) {
         const Vector *rows = get_vectors(instruction->source->chunks + chunk);
         size_t plane_count = instruction->case_plane_count;
-        Vector *bits = get_vectors(instruction->case_planes + chunk * plane_count);
+        Vector *bits = get_vectors(planes + chunk * plane_count);
         FOR_EACH(plane, plane_count) {
             if (case_index >> plane & 1)
                 FOR_EACH(index, CHUNK_VECTORS) *bits++ |= rows[index];

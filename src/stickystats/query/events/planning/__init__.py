@@ -1,0 +1,1 @@
+"""Translates canonical forms into programs for the kernels of store/events."""

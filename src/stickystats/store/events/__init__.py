@@ -1,0 +1,1 @@
+"""Event tables in a store: their layout, their writer and their evaluation."""
