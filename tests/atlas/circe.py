@@ -1,4 +1,4 @@
-"""Compares imported definitions, on the reference evaluator, with Circe's SQL on DuckDB.
+"""Compares imported definitions, on a store and on the reference evaluator, with Circe's SQL.
 
     python -m tests.atlas.circe DEFINITION_DIRECTORY [--sql-directory DIRECTORY]
 
@@ -10,6 +10,7 @@ import argparse
 import json
 import random
 import sys
+import tempfile
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -21,10 +22,12 @@ from duckcdm.sqlrender import render, translate
 
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events import operations as ops
+from stickystats.query.events.graph import Graph
 from stickystats.query.schema.units import parse_date
 from tests.atlas.cdm import generate_database, read_patients, read_vocabulary
 from tests.atlas.definitions import SCHEMA, compile_cohort
 from tests.support.events.evaluator import Evaluator
+from tests.support.events.stores import PatientStore
 
 _TIE_ORDER_COUNT = 300
 
@@ -66,6 +69,26 @@ def run_circe(connection, sql):
     return eras
 
 
+def _evaluate_store(cohort, patients):
+    """Return each patient's eras from a store, by selecting the first of those that remain."""
+    add_node, eras, remaining = Graph(SCHEMA).add_node, [[] for _ in patients], cohort
+    field = add_node(ops.Field("start"), cohort.origin)
+    with tempfile.TemporaryDirectory() as directory:
+        store = PatientStore(SCHEMA, patients, Path(directory))
+        while True:
+            first = add_node(ops.First(), remaining)
+            dates = [add_node(ops.Aggregate("only", name), first) for name in ("start", "end")]
+            rows = store.evaluate_nodes(dates)
+            if all(start is None for start, _ in rows):
+                return eras
+            for patient_eras, (start, end) in zip(eras, rows, strict=True):
+                patient_eras += [(start, end)] * (start is not None)
+            dates[0].depth = 0  # The chain of eras can exceed a request's limit on depth.
+            difference = add_node(ops.Linear((1, -1)), field, dates[0])
+            is_later = add_node(ops.InRanges(((1, None),)), difference)
+            remaining = add_node(ops.Filter(), cohort, is_later)
+
+
 def compare_eras(definition, connection, expected_eras):
     cohort = compile_cohort(definition, read_vocabulary(connection))
     comparison = Comparison(len(expected_eras), [], [])
@@ -73,9 +96,13 @@ def compare_eras(definition, connection, expected_eras):
     def list_eras(evaluator):
         return [(era["start"], era["end"]) for era in evaluator.evaluate_node(cohort, None)]
 
-    for person_id, patient in read_patients(connection, SCHEMA).items():
+    patients = read_patients(connection, SCHEMA)
+    stored_eras = _evaluate_store(cohort, list(patients.values()))
+    for (person_id, patient), eras in zip(patients.items(), stored_eras, strict=True):
         expected = expected_eras.get(person_id, [])
-        if list_eras(Evaluator(SCHEMA, patient)) != expected:
+        if list_eras(Evaluator(SCHEMA, patient)) != eras:
+            comparison.differing_ids.append(person_id)
+        elif eras != expected:
             evaluators = map(partial(_RandomTieEvaluator, patient), range(_TIE_ORDER_COUNT))
             is_tie = expected in map(list_eras, evaluators)
             (comparison.tied_ids if is_tie else comparison.differing_ids).append(person_id)

@@ -1,6 +1,6 @@
 """The most time that one patient can add to an evaluation, from the request and the schema alone.
 
-The unit is a nanosecond of the kernels in store/events, which `python -m benchmarks.event_scan`
+A unit takes up to 2 ns in the kernels of store/events, which `python -m benchmarks.event_scan`
 compares with measurements. An event has one table and one index code, so it costs the sum of the
 scans that include it. The costliest patient has `max_events` of the costliest event.
 """

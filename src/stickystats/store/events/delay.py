@@ -7,13 +7,14 @@ import random
 # those on that interval: (2π / T)². Detecting a difference d then takes 0.77 (T / d)² pairs of
 # requests, which is 100,000 at this ratio of T to d.
 MAX_DELAY_RATIO = 362
+DURATION_S_PER_WORK = 2e-9  # The most that was measured is 1.73 ns, on a busy machine.
 
 _random = random.SystemRandom()
 
 
-def sample_event_delay_s(patient_work_ns: float) -> float:
-    """`patient_work_ns` is the most that one patient can add to the evaluation."""
+def sample_event_delay_s(patient_work: float) -> float:
+    """`patient_work` is a result of `get_patient_work`."""
     while True:
         fraction = _random.random()
         if _random.random() < math.sin(math.pi * fraction) ** 2:
-            return fraction * MAX_DELAY_RATIO * patient_work_ns * 1e-9
+            return fraction * MAX_DELAY_RATIO * patient_work * DURATION_S_PER_WORK

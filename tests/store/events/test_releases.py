@@ -1,0 +1,61 @@
+"""Statistics on derived columns, and the delay that follows them."""
+
+import math
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from stickystats.privacy.amounts import Cost
+from stickystats.query.canonical.sets import build_range_set
+from stickystats.query.events.work import check_event_work
+from stickystats.query.statistics.binding import BoundRelease
+from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
+from stickystats.store.events import delay
+from stickystats.store.scan import snapshot
+from tests.store.events.test_evaluation import compile_texts
+from tests.support.events.evaluator import evaluate_outputs
+from tests.support.events.generator import generate_patients, generate_schema
+from tests.support.events.stores import PatientStore
+
+
+@pytest.mark.parametrize("edges_axis_count", [0, 2, 5])
+@pytest.mark.parametrize("cell_count", [2, 7])  # The scan decodes the larger histogram.
+def test_five_axes_match_the_reference(edges_axis_count, cell_count, tmp_path, monkeypatch):
+    schema = generate_schema(0)
+    patients = generate_patients(schema, 0, 500)
+    sources = ["points", "spans", "points[some]", "spans[some]", "eras(spans, 1)"]
+    nodes = compile_texts(schema, [f"count({source})" for source in sources])
+    columns = [replace(node.type, name=node.column_name) for node in nodes]
+    axes = [
+        EdgesAxis(column.name, "integer", 0, (*range(cell_count), 99), False)
+        if index < edges_axis_count
+        else CasesAxis(
+            tuple(build_range_set(column, [(0, high)], False) for high in range(cell_count - 1))
+        )
+        for index, column in enumerate(columns)
+    ]
+    expected = np.zeros([cell_count] * 5, np.int64)
+    for patient in patients:
+        expected[*np.minimum(evaluate_outputs(nodes, schema, patient), cell_count - 1)] += 1
+    release = BoundRelease(
+        [Statistic("histogram", Cost("rho", 1), axes=tuple(axes))],
+        replace(schema, columns=(*schema.columns, *columns)),
+        {node.column_name: node for node in nodes},
+    )
+    works = []
+    monkeypatch.setattr(snapshot, "sample_event_delay_s", lambda work: works.append(work) or 0)
+    (values,) = PatientStore(schema, patients, tmp_path).store.evaluate_events(release)
+    assert values.tolist() == expected.ravel().tolist()
+    assert list(map(math.ceil, works)) == [check_event_work(nodes, schema)]
+
+
+def test_delay_has_the_distribution_that_needs_100_000_pairs(monkeypatch):
+    monkeypatch.setattr(delay, "_random", random.Random(0))
+    delays_s = [delay.sample_event_delay_s(1 / delay.DURATION_S_PER_WORK) for _ in range(20_000)]
+    angles = 2 * np.pi * np.sort(delays_s) / delay.MAX_DELAY_RATIO
+    probabilities = (angles - np.sin(angles)) / (2 * np.pi)
+    assert np.abs(probabilities - np.linspace(0, 1, len(angles))).max() < 0.015
+    # At 99.99% confidence, a difference must be 3.89 standard errors.
+    assert 2 * (3.89 * delay.MAX_DELAY_RATIO / (2 * np.pi)) ** 2 >= 100_000
