@@ -59,7 +59,6 @@ class Site:
                 lambda job, values: futures[job].set_result(values),
                 None,
                 bytes(32),
-                lambda digest: None,
             )
             with closing(workers):
                 for job in jobs:

@@ -36,6 +36,7 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.scan.snapshot import Store, open_store
+from stickystats.store.vocabulary.directory import VocabularyDirectory
 
 # `stat` detects a modified file; only reading it again detects corruption by the device.
 SCRUB_INTERVAL_S = 24 * 3600
@@ -95,6 +96,7 @@ class StoreDirectory:
     """The installed stores and the uploads in progress under a replica's `data_directory`."""
 
     def __init__(self, data_directory: Path) -> None:
+        self.vocabularies = VocabularyDirectory(data_directory)
         self._stores_directory = data_directory / "stores"
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}

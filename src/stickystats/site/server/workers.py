@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stickystats.privacy.noise import add_noise
-from stickystats.query.events.vocabulary import VocabularySource
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.weight import is_heavy_release
 from stickystats.site.commit.jobs import DrawJob, DrawValues
@@ -68,7 +67,6 @@ class DrawWorkers:
         finish_job: Callable[[DrawJob, DrawValues], None],
         task_group: asyncio.TaskGroup,
         noise_key: bytes,
-        get_vocabulary: VocabularySource,
     ) -> None:
         self._replica = replica
         self._stores = stores
@@ -76,7 +74,6 @@ class DrawWorkers:
         self._finish_job = finish_job
         self._task_group = task_group
         self._noise_key = noise_key
-        self._get_vocabulary = get_vocabulary
         self.draw_count = 0
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
             LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT, self._run_batch, self._complete_task
@@ -167,7 +164,8 @@ class DrawWorkers:
         ((job, key, _),) = tasks
         if not self._replica.is_job_needed(job):
             return ["retry"]
-        if not isinstance(release := job.bind_events(self._get_vocabulary), BoundRelease):
+        release = job.bind_events(self._stores.vocabularies.get_vocabulary)
+        if not isinstance(release, BoundRelease):
             return [release]
         self._stores.record_scan(key)
         with self._stores.acquire(key) as store:
