@@ -53,4 +53,5 @@ sanitize: $(VENV)/.installed-dev
 	PYTHONPATH=build/sanitize/lib PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
 		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
 		$(BIN)/pytest tests/store/test_scan.py tests/store/test_snapshot.py tests/protocol \
+		tests/store/events \
 		tests/store/test_splitting.py tests/privacy/test_noise.py tests/runtime/test_host.py $(ARGS)
