@@ -149,7 +149,7 @@ def test_rare_disease_count(create_network, network, query_rows):
     for line in read_code_blocks("sh")[2].splitlines():
         run_command(*shlex.split(line.replace("demo", str(other.directory)))[1:])
     with other.create_client() as client:
-        names = run_code_blocks(read_code_blocks("python")[STUDY_BLOCK_COUNT:], client=client)
+        names = run_code_blocks([read_code_blocks("python")[STUDY_BLOCK_COUNT]], client=client)
     expected = query_rows("count(*)", names["rare"]["where"])
     assert 150 < expected < 250
     for name, margin in (("rare_by_site", 42), ("rare_pooled", 30)):

@@ -21,12 +21,15 @@ from stickystats.cluster.processes import (
     stop_cluster,
 )
 from stickystats.cluster.provisioning.layout import get_site_names, init_cluster
+from stickystats.demo.events import EVENT_SCHEMA_PATH, write_event_site
 from stickystats.demo.synthetic import SCHEMA_PATH, get_site_sizes, write_site
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.steward.operations import get_budget, publish_snapshot
+from stickystats.store.options import LoadOptions
 
 DATASET = "patients"
+EVENT_DATASET = "clinical"
 SNAPSHOT = "2027-01"
 BUDGET = "rho=1"
 SEED = 1
@@ -40,11 +43,13 @@ def run_demo(
     """Run the tour in `directory`. If `keep_running`, serve until a signal raises an exception."""
     row_counts = get_site_sizes(site_count, *row_range, SEED)
     sites = get_site_names(site_count)
-    init_cluster(directory, site_count, SCHEMA_PATH, parse_cost(BUDGET))
+    init_cluster(directory, site_count, [SCHEMA_PATH, EVENT_SCHEMA_PATH], parse_cost(BUDGET))
     try:
         print(f"1. Starting {site_count} sites and a coordinator, each of 3 replica processes.")
         start_cluster(directory)
-        print(f"2. Publishing {sum(row_counts):,} synthetic patients; each site has {BUDGET}.")
+        print(
+            f"2. Publishing {sum(row_counts):,} synthetic patients per dataset, with {BUDGET}."
+        )
         _publish_sites(directory, sites, row_counts)
         with Client.from_config(directory / CLIENT_CONFIG_NAME, on_progress=None) as client:
             _show_sticky_release(directory, client, sites)
@@ -65,6 +70,9 @@ def _publish_sites(directory: Path, sites: list[str], row_counts: list[int]) -> 
         source = directory / site / f"{DATASET}.parquet"
         write_site(source, index, row_count, SEED)
         publish_snapshot(directory / site, DATASET, SNAPSHOT, [source])
+        source, events = write_event_site(directory / site / EVENT_DATASET, index, row_count, SEED)
+        options = LoadOptions(event_paths=tuple(events.items()))
+        publish_snapshot(directory / site, EVENT_DATASET, SNAPSHOT, [source], options=options)
 
 
 def _create_statistics(where: str, rho: str) -> list[Statistic]:
@@ -128,6 +136,7 @@ def _print_instructions(directory: Path) -> None:
         f'{command} count {DATASET} --where "smoker AND bmi >= 30" --rho 0.001',
         f"{command} histogram {DATASET} --by sex --by age=0,18,65,121 --rho 0.001",
         f"{command} mean {DATASET} systolic_bp --by sex --rho 0.01",
+        f'{command} count {EVENT_DATASET} --where "count(drugs) > 3" --rho 0.001',
         f"{command} site budget {shlex.quote(str(directory / 'site-01'))} --dataset {DATASET}",
         f"{command} cluster status {shlex.quote(str(directory))}",
     ):
