@@ -9,7 +9,6 @@ Each needs a rollback of a site and one of the coordinator.
 
 | Seeds | Cause | Planned fix |
 |---|---|---|
-| 3004648, 3047966, 3058695 | A site can spend a lost charge again. It detects its rollback, the coordinator returns to old disks, and the steward restores from those before the epoch starts. `Resume` clears `missing_position`, so the new rollback id asks for no account. | `Resume` reopens the site's check of the coordinator. |
 | 3012421, 3066469, 3072383 | A quota is too low. Only one restored site reports the commit, which has no signature, so it is charged with no payer. A later confirmation finds the draw charged. | The history signs each release's payer, site, snapshot and definitions, and the restore stores that. |
 
 ## Errors of the checker, fixed

@@ -7,6 +7,7 @@ from stickystats.site.state.commands import (
     CheckCoordinator,
     RecordColdStart,
     RecordRestore,
+    Resume,
     decode_entry,
 )
 from stickystats.site.state.model import SiteState
@@ -19,6 +20,7 @@ def count_permitted_accounts(group):
     for previous, item in pairwise(group.history.entries):
         entry = isinstance(item.entry.payload, bytes) and decode_entry(item.entry.payload)
         is_unchecked |= isinstance(entry, RecordColdStart | RecordRestore)
+        is_unchecked |= isinstance(getattr(entry, "command", None), Resume)
         if isinstance(entry, CheckCoordinator):
             if entry.rollback_id != rollback_id:
                 needs_restore = decode_state(previous.state, SiteState).missing_position is not None

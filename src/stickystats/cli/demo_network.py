@@ -47,9 +47,7 @@ def run_demo(
     try:
         print(f"1. Starting {site_count} sites and a coordinator, each of 3 replica processes.")
         start_cluster(directory)
-        print(
-            f"2. Publishing {sum(row_counts):,} synthetic patients per dataset, with {BUDGET}."
-        )
+        print(f"2. Publishing {sum(row_counts):,} synthetic patients per dataset, with {BUDGET}.")
         _publish_sites(directory, sites, row_counts)
         with Client.from_config(directory / CLIENT_CONFIG_NAME, on_progress=None) as client:
             _show_sticky_release(directory, client, sites)

@@ -356,7 +356,8 @@ class Participant:
     def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
         state, rollback_id = self.machine.state, message.rollback_id
         is_final = isinstance(message, messages.Acknowledgement) and not message.is_cold_start
-        is_due = state.is_restore_unchecked or (state.is_cold_start_unchecked and is_final)
+        is_unchecked = state.is_cold_start_unchecked or state.is_resume_unchecked
+        is_due = state.is_restore_unchecked or (is_unchecked and is_final)
         if is_due or rollback_id != state.coordinator_rollback_id:
             expected_id = None
             if isinstance(message, messages.Acknowledgement):

@@ -246,6 +246,7 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     has_lost_time: bool = False
     coordinator_rollback_id: bytes = b""  # It changes with each rollback of the coordinator.
     is_cold_start_unchecked: bool = False  # From `RecordColdStart` to a final `CheckCoordinator`.
+    is_resume_unchecked: bool = False  # Likewise, from a `Resume`.
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.

@@ -97,7 +97,10 @@ class Restoration:
         ):
             return
         is_incomplete = state.is_restore_unchecked or state.missing_position is not None
-        is_incomplete |= state.is_cold_start_unchecked
+        is_incomplete |= state.is_cold_start_unchecked or state.is_resume_unchecked
+        state.is_resume_unchecked &= (
+            not entry.is_final and entry.rollback_id == state.coordinator_rollback_id
+        )
         state.is_cold_start_unchecked &= not entry.is_final
         if is_incomplete and entry.rollback_id != state.coordinator_rollback_id:
             # One account covers all that the cold start lost, whatever the coordinator finds later.
@@ -204,6 +207,10 @@ class Restoration:
         # Sequences jump ahead, so that the next position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)
+        # The history can be from old coordinator disks whose epoch this site has yet to log.
+        state.is_resume_unchecked = state.rules_version >= 2 and not any(
+            dataset.has_unaccounted_time for dataset in state.datasets.values()
+        )
         state.missing_position = None
         detail = f"restored through ledger sequence {state.restored_sequence}"
         self._audit.append_steward_event("resume", "", detail)
