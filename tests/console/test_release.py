@@ -303,6 +303,19 @@ def test_csv_columns_have_distinct_names(page, network):
     assert header == '"case","low_","case_","estimate","low","high","high_"'
 
 
+def test_pending_release_can_be_cancelled(page, network):
+    names = network.get_names(network.sites[-1])
+    network.pause_node(*names)
+    try:
+        pending = network.request_release([{"kind": "count", "rho": "0.000123"}], wait_s=0).json()
+        sign_in(page, f"{network.url}/#/releases/{pending['id']}", network.token)
+        page.get_by_role("button", name="Cancel request").click()
+        expect(page.get_by_role("heading", name="Cancelled request")).to_be_visible()
+    finally:
+        network.resume_node(*names)
+    assert network.get_release(pending["id"]).json()["code"] == "cancelled"
+
+
 def test_abandoned_release_is_not_shown_as_free(page, network):
     problem = {"status": 409, "code": "roster_changed", "detail": "the sites keep their charge"}
     response = {"body": json.dumps(problem), "content_type": "application/problem+json"}

@@ -7,7 +7,7 @@ from itertools import pairwise, product
 
 from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
-from tests.faults.analysts import ADMINISTRATOR
+from tests.faults.analysts import ADMINISTRATOR, REVOKED_ANALYST
 from tests.faults.drift_checks import list_possible_drifts
 from tests.faults.history import History, is_forbidden
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
@@ -229,6 +229,8 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         is_bound = any(post.snapshot or post.idempotency_key for post in posts)
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
+    if code == "cancelled":
+        return any(post.analyst == REVOKED_ANALYST and post.start_s < call.end_s for post in posts)
     if code == "rolled_back":
         return history.overlaps_action("repair", start_s, call.end_s)
     if code == "roster_changed":

@@ -49,6 +49,9 @@ class CheckedApi:
         method, path = route.format(id=value, name=value).split()
         response = self.network.call_api(method, f"{path}?{query}", body, **options)
         assert response.status == expected_status, (route, response.body)
+        if response.status == 204:
+            assert not response.body and "content" not in self.operations[route]["responses"]["204"]
+            return self.succeeded_routes.add(route)
         self.check_response(route, response)
         if response.status == 200:
             self.succeeded_routes.add(route)
@@ -121,9 +124,11 @@ def test_every_operation_succeeds_as_described(api):
     api.network.kill_node("site-02-r1")
     pending = api.call_route("POST /v1/releases", 202, "", build_body(build_count(2)), "wait=0")
     api.call_route("GET /v1/releases/{id}", 202, pending["id"], query="wait=0")
+    api.call_route("DELETE /v1/releases/{id}", 409, document["id"])
     for route in api.operations:
         if route.startswith("GET") and "{" not in route:
             api.call_route(route, 200)
+    api.call_route("DELETE /v1/releases/{id}", 204, pending["id"])
     api.network.start_node("site-02-r1")
     assert api.succeeded_routes == api.operations.keys()
 

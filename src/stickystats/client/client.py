@@ -279,6 +279,13 @@ class Client:
         """Return a saved release, or wait for a pending one."""
         return self._wait_for_release("GET", _build_path("releases", release_id))
 
+    def cancel_release(self, release_id: str) -> None:
+        """Cancel the caller's pending request; as an administrator, every request for the release.
+
+        Raises `AlreadyDecided` once every site has accepted the release.
+        """
+        self._send_call("DELETE", _build_path("releases", release_id))
+
     def get_dataset(self, name: str) -> Dataset:
         return self._call_api("GET", _build_path("datasets", name), Dataset)
 
@@ -371,7 +378,7 @@ class Client:
         return self._call_api("POST", path, Credentials, {"expires_at": expires_at})
 
     def revoke_token(self, name: str) -> Analyst:
-        """Revoke the token of `name`. The name and its charges remain, for the audit trail."""
+        """Revoke the token of `name`, and cancel its pending requests. Its charges remain."""
         return self._call_api("DELETE", _build_path("analysts", name, "token"), Analyst)
 
     def _release_statistic(
@@ -400,10 +407,13 @@ class Client:
         return msgspec.json.encode(self.get_roster(roster_id))
 
     def _call_api(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
+        return _decode_response(self._send_call(method, path, fields), response_type)
+
+    def _send_call(self, method: str, path: str, fields: Any = None) -> Response:
         self._check_options()
         if not isinstance(fields, msgspec.Raw):
             fields = convert_argument("body", fields)
-        response = self._pool.send_request(
+        return self._pool.send_request(
             method,
             path,
             None if fields is None else msgspec.json.encode(fields),
@@ -412,7 +422,6 @@ class Client:
             # A late copy of a write could undo a later one, or revoke the token just issued.
             is_hedged=method == "GET" or path == ESTIMATES_PATH,
         )
-        return _decode_response(response, response_type)
 
     def _wait_for_release(
         self,

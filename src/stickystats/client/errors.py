@@ -84,6 +84,12 @@ class Unavailable(ApiError):
     code = "unavailable"
 
 
+class AlreadyDecided(ApiError):
+    """The release cannot be cancelled: it is charged, and is or will be published."""
+
+    code = "already_decided"
+
+
 class Refused(ApiError):
     """Nothing was charged. The same request succeeds once the cause is gone."""
 
@@ -118,6 +124,10 @@ class RolledBack(Refused):
     """The coordinator lost its latest log entries, and aborted the release. Request it again."""
 
     code = "rolled_back"
+
+
+class Cancelled(Refused):
+    code = "cancelled"
 
 
 class IdempotencyConflict(Refused):

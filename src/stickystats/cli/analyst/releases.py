@@ -1,4 +1,4 @@
-"""The analyst's commands for saved releases: show, search and verify. None costs budget."""
+"""The analyst's commands for releases: show, cancel, search and verify. None costs budget."""
 
 from pathlib import Path
 from typing import Annotated
@@ -32,6 +32,21 @@ def show_release(
 ) -> None:
     """Print a saved release, or wait for a pending one."""
     output.write_release(connection.read_release(id_or_path), include_sites)
+
+
+@app.command("cancel")
+def cancel_release(
+    release_id: Annotated[str, typer.Argument(metavar="ID", help="The id of a pending release.")],
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Cancel your pending request. An administrator cancels every request for the release."""
+    with open_client(config) as client:
+        client.cancel_release(release_id)
+    if as_json:
+        print_json({"id": release_id, "status": "cancelled"})
+    else:
+        print(f"Cancelled the request for release {release_id}.")
 
 
 @app.command("search")

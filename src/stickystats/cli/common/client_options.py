@@ -32,6 +32,7 @@ def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator
             yield client
     except ReleasePending as error:
         message = f"{error}\nresume with: stickystats show {error.release_id}"
+        message += f"\nor cancel with: stickystats cancel {error.release_id}"
         print(escape_controls(message), file=sys.stderr)
         raise typer.Exit(EXIT_PENDING) from None
     except ClientError as error:

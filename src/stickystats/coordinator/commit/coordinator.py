@@ -149,6 +149,8 @@ class Coordinator:
             self.driver.add_request(request)
 
     def on_withdrawn(self, request: Request) -> None:
+        if not request.active_requesters:
+            self._closed_ids.append(request.release_id)
         if self.driver is not None:
             self.driver.withdraw_request(request)
 

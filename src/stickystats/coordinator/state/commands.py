@@ -72,6 +72,13 @@ class BindIdempotencyKey(Message, frozen=True, tag=80):
     network_snapshot_id: bytes
 
 
+class CancelRelease(Message, frozen=True, tag=85):
+    """Cancel the analyst's request, or every request if the analyst is an administrator."""
+
+    analyst: str
+    release_id: bytes
+
+
 class ResolvedForm(Message, frozen=True):
     """The canonical form of some sources of an unresolved request, on its new network snapshot.
 
@@ -341,6 +348,7 @@ class FinishRecovery(Message, frozen=True, tag=46):
 Command = (
     Admit
     | BindIdempotencyKey
+    | CancelRelease
     | ResolveRequest
     | RecordOutcome
     | CreateAnalyst

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
+from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.admission.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.admission.open_requests import Observer
 from stickystats.coordinator.state.admission.requests import Admission
@@ -57,6 +58,13 @@ class CoordinatorMachine:
         """Return the open request, or else how the release last ended."""
         return self.state.requests.get(release_id) or self.archive.get_release(release_id)
 
+    def get_visible_release(self, release_id: bytes) -> Request | ClosedRelease | None:
+        """As `get_release`, but for clients a cancelled release ends before its abort does."""
+        release = self.get_release(release_id)
+        if isinstance(release, Request) and not release.active_requesters:
+            return RefusedRelease(CANCELLED_REFUSAL, release.personal_refusals)
+        return release
+
     def has_outcome(self, call: commands.Call | None) -> bool:
         return call is not None and self._records.get(CALL_PREFIX + call.call_id) is not None
 
@@ -72,10 +80,7 @@ class CoordinatorMachine:
         return versions
 
     def can_continue_sweeps(self) -> bool:
-        datasets = self.state.datasets.values()
-        return self.state.unindexed_entry_count > 0 or any(
-            dataset.can_continue_sweep for dataset in datasets
-        )
+        return self.state.unindexed_entry_count > 0 or self.admission.can_continue_sweeps()
 
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
@@ -154,6 +159,7 @@ class CoordinatorMachine:
             request = self.state.requests.get(release_id)
             if request is None or request.attempt != attempt:
                 continue
+            self.admission.cancellations.apply_before_decision(request)
             if self.admission.supersession.decide_request(request):
                 request.vote_signatures.setdefault(attempt, signatures)
                 if not request.vote_time_ms:
@@ -250,6 +256,9 @@ class CoordinatorMachine:
         if isinstance(command, commands.BindIdempotencyKey):
             bind_idempotency_key(self.archive, command)
             return Outcome()
+        if isinstance(command, commands.CancelRelease):
+            self.admission.cancellations.cancel_release(command)
+            return Outcome()
         if isinstance(command, commands.RecordOutcome):
             return Outcome(command.release_id, command.refusal)
         if isinstance(command, commands.ResolveRequest):
@@ -265,6 +274,9 @@ class CoordinatorMachine:
         self.registry.apply(command)
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
             self.admission.retry_waiting()
+        elif isinstance(command, commands.SetToken):
+            if command.token_hash is None and self.state.rules_version >= 2:
+                self.admission.cancellations.start_revocation_sweep(command.name)
         elif isinstance(command, commands.CreateAnalyst):
             self.admission.ledger.quotas.open_recovered_accounts(command.name)
         elif isinstance(

@@ -159,6 +159,7 @@ class Requester(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     analyst: str
     purpose: str
     rollback_id: bytes | None = None  # Only in checkpoints of version 0.6.0.
+    is_cancelled: bool = False  # Only a payer, until its withdrawn attempt is closed.
 
     @property
     def size_bytes(self) -> int:
@@ -188,6 +189,7 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     reserved -> refused     every site has acknowledged the abort
     reserved -> decided     every site's yes is logged, so a commit may be sent
     reserved -> withdrawn   the coordinator aborts it, whatever the votes, and then refuses it
+    withdrawn -> waiting    its payer cancelled it, and another requester remains
     decided -> superseded   a site that it needs left the roster; see `drops.supersession`
 
     Only a reserved request holds budget and quota, and only it is sent to sites.
@@ -221,6 +223,7 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
     withdrawal: Refusal | None = None  # The answer, once the sites have acknowledged the abort.
     dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
+    deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
     # Only in checkpoints of version 0.6.0; see `legacy.sources`.
     sources: dict[bytes, str] = {}
     senders: dict[bytes, Senders] = {}
@@ -236,6 +239,11 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     @property
     def analyst(self) -> str:
         return self.requesters[0].analyst
+
+    @property
+    def active_requesters(self) -> list[Requester]:
+        """Return those who have not cancelled. Without any, the release is no longer pending."""
+        return [requester for requester in self.requesters if not requester.is_cancelled]
 
     @property
     def size_bytes(self) -> int:
@@ -254,16 +262,20 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
             self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
         )
         request.vote_signatures, request.vote_time_ms, request.site_times_ms = {}, 0, {}
-        request.is_decided, request.earlier_payers = False, ()
+        request.is_decided, request.earlier_payers, request.withdrawal = False, (), None
         return request
 
     def merge_requesters(self, other: "Request") -> None:
         """Answer those who wait for `other` too. The payer stays."""
-        self.requesters = list(dict.fromkeys(self.requesters + other.requesters))
+        self.requesters = list(dict.fromkeys(self.requesters + other.active_requesters))
+        analysts = {requester.analyst for requester in other.active_requesters}
+        self.deferred_cancellations = tuple(
+            name for name in self.deferred_cancellations if name not in analysts
+        )
         self.key_groups = self.key_groups + other.key_groups
         self.has_margin |= other.has_margin
         self.personal_refusals = self.personal_refusals | other.personal_refusals
-        for requester in self.requesters:
+        for requester in self.active_requesters:
             self.personal_refusals.pop(requester.analyst, None)
 
 
@@ -316,6 +328,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
+    revocation_sweeps: dict[str, Sweep] = {}  # By analyst; see `admission.cancellation`.
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback of version 0.6.0 lost.
     last_unrecorded_attempt: int = 0

@@ -24,17 +24,34 @@ import { verifyDocument } from "./verification.js";
 const POLL_WAIT_S = 2;
 const REFUSED_STATUS = 409;
 
+/** The view is created once, so that a poll does not take the focus from its button. */
+function createPendingView(releaseId, signal) {
+  const notice = createElement("p.notice", { role: "status" });
+  const outcome = createElement("div");
+  const button = createButton("Cancel request", async () => {
+    button.disabled = true;
+    try {
+      await callApi(`/v1/releases/${releaseId}`, { method: "DELETE", signal });
+      const text = "Your request is cancelled. The release continues only for other analysts.";
+      setChildren(outcome, createHint(text));
+    } catch (error) {
+      button.disabled = false;
+      setChildren(outcome, createError(error));
+    }
+  });
+  const subtitle = "It finishes even if you close this page.";
+  return { heading: createHeading("Pending release", subtitle, button), notice, outcome };
+}
+
 async function waitForDocument(container, releaseId, signal) {
+  const { heading, notice, outcome } = createPendingView(releaseId, signal);
   const path = `/v1/releases/${releaseId}?wait=${POLL_WAIT_S}`;
   for (;;) {
     const { status, blob } = await retryCall(() => callApi(path, { signal }), signal);
     if (status === 200) return blob;
     const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
-    setChildren(
-      container,
-      createHeading("Pending release", "It finishes even if you close this page."),
-      createElement("p.notice", { role: "status" }, `Waiting for ${sites}`),
-    );
+    notice.textContent = `Waiting for ${sites}`;
+    if (!container.contains(heading)) setChildren(container, heading, notice, outcome);
   }
 }
 
@@ -126,7 +143,8 @@ export async function showRelease(container, context) {
     // The operator can abandon a charged release, so the detail of that code states the cost.
     const summary =
       error.code === "roster_changed" ? "A site left the roster." : "Nothing was charged for it.";
-    const heading = createHeading("Refused request", summary);
+    const title = error.code === "cancelled" ? "Cancelled request" : "Refused request";
+    const heading = createHeading(title, summary);
     return setChildren(container, heading, createError(error));
   }
   const release = await parseDocument(blob);

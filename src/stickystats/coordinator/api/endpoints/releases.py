@@ -1,4 +1,4 @@
-"""`POST /v1/releases` and `GET /v1/releases/ID`."""
+"""`POST /v1/releases`, and `GET` and `DELETE /v1/releases/ID`."""
 
 import asyncio
 from collections import defaultdict
@@ -30,7 +30,13 @@ from stickystats.coordinator.state.admission.idempotency import check_idempotenc
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
-from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey, Call, RecordOutcome
+from stickystats.coordinator.state.commands import (
+    Admit,
+    BindIdempotencyKey,
+    Call,
+    CancelRelease,
+    RecordOutcome,
+)
 from stickystats.coordinator.state.drops.redirects import (
     follow_analyst,
     follow_source,
@@ -50,6 +56,12 @@ CACHE_BYTES = 16 << 20
 
 def _get_location(release_id: bytes) -> str:
     return f"/v1/releases/{release_id.hex()}"
+
+
+def _parse_release_id(request: ApiRequest) -> bytes:
+    if (release_id := parse_id(request.match_info["id"])) is None:
+        raise Problem("not_found", "a release id has 64 hexadecimal digits")
+    return release_id
 
 
 def _is_small(stored: bytes) -> bool:
@@ -81,6 +93,7 @@ class ReleaseHandlers:
         return {
             "POST /v1/releases": self.create_release,
             "GET /v1/releases/{id}": self.get_release,
+            "DELETE /v1/releases/{id}": self.cancel_release,
         }
 
     async def create_release(self, request: ApiRequest) -> ApiResponse:
@@ -106,9 +119,7 @@ class ReleaseHandlers:
         start_s = self._backend.loop.time()
         caller = await self._authenticator.authenticate_caller(request)
         deadline_s = start_s + get_wait_s(request)
-        release_id = parse_id(request.match_info["id"])
-        if release_id is None:
-            raise Problem("not_found", "a release id has 64 hexadecimal digits")
+        release_id = _parse_release_id(request)
         self._discount_repeat(caller, release_id)
         result = await self._wait_for_response(caller, release_id, deadline_s, is_poll=True)
         if not isinstance(result, Redirect):
@@ -120,6 +131,12 @@ class ReleaseHandlers:
             308,
             {"Location": f"{_get_location(new_id)}?wait={wait_s:.3f}"},
         )
+
+    async def cancel_release(self, request: ApiRequest) -> ApiResponse:
+        caller = await self._authenticator.authenticate_caller(request)
+        command = CancelRelease(caller.name, _parse_release_id(request))
+        await self._backend.apply_command(command, request.call)
+        return ApiResponse(204, {}, b"")
 
     def read_document(self, release_id: bytes) -> bytes:
         """Return the stored form of a saved release's document."""
@@ -288,7 +305,7 @@ class ReleaseHandlers:
             return _create_document_response(caller, release_id, stored)
         waiting_for: list[str] | None = None
         analyst = None if caller.is_administrator else caller.name
-        while isinstance(release := self._backend.machine.get_release(release_id), Request):
+        while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
             if waiting_for is not None:
                 fields = {"id": release_id.hex(), "status": "pending", "waiting_for": waiting_for}
                 return create_json_response(fields, 202, {"Location": _get_location(release_id)})

@@ -3,7 +3,7 @@
 The last two report only whether a site is up. When it answered a round depends on its records.
 """
 
-from collections.abc import Collection
+from collections.abc import Iterable
 from itertools import islice
 from typing import Any
 
@@ -51,18 +51,22 @@ class StatusHandlers:
     async def list_pending(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
         machine = self._backend.machine
-        pending: Collection[Request] = machine.state.requests.values()
-        if not caller.is_administrator:
+        pending: Iterable[Request]
+        if caller.is_administrator:
+            pending = (item for item in machine.state.requests.values() if item.active_requesters)
+            count = machine.admission.open_counts.total()
+        else:
             pending = machine.admission.queue.list_requests(caller.name)
+            count = len(pending)
         down_sites = self._get_down_sites()
         releases = [
             self._describe_request(
-                item, item.requesters[0].analyst if caller.is_administrator else caller.name
+                item, item.active_requesters[0].analyst if caller.is_administrator else caller.name
             )
             | {"down_sites": self._select_sites(item, down_sites)}
             for item in islice(pending, MAX_LISTED_REQUESTS)
         ]
-        return create_json_response({"count": len(pending), "releases": releases})
+        return create_json_response({"count": count, "releases": releases})
 
     def _get_down_sites(self) -> set[str]:
         self._backend.host.wake()

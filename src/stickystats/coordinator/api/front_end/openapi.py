@@ -32,8 +32,8 @@ _ERROR_DESCRIPTIONS = {
     403: "`forbidden`",
     404: "`not_found`",
     409: "Refused, and nothing is charged: `budget_exceeded`, `quota_exceeded`, `data_drift`, "
-    "`snapshot_retired`, `site_policy`, `roster_changed`, `rolled_back` or "
-    "`idempotency_conflict`",
+    "`snapshot_retired`, `site_policy`, `roster_changed`, `rolled_back`, `cancelled` or "
+    "`idempotency_conflict`. A cancellation that is too late gets `already_decided`.",
     413: "`too_large`",
     429: "`rate_limited`",
     500: "`internal_error`",
@@ -54,7 +54,7 @@ class _Operation(NamedTuple):
     route: str
     name: str
     summary: str
-    result: str | Schema
+    result: str | Schema | None  # `None` is status 204.
     statuses: Sequence[int] = ()
     parameters: Sequence[Schema] = ()
     body: str | None = None
@@ -146,6 +146,8 @@ _OPERATIONS = (
                (202, 404, 409), (_WAIT, _IDEMPOTENCY_KEY), "ReleaseRequest"),
     _Operation("GET /v1/releases/{id}", "getRelease", "Read or wait for a release", "Document",
                (202, 308, 404, 409), (_WAIT,)),
+    _Operation("DELETE /v1/releases/{id}", "cancelRelease", "Cancel a pending request", None,
+               (403, 404, 409)),
     _Operation("GET /v1/releases/{id}/request", "getReleaseRequest",
                "Get a request that is equivalent to a saved release", "ReleaseRequest",
                (404, 413)),
@@ -241,8 +243,11 @@ def _describe_operation(operation: _Operation) -> Schema:
             "required": operation.is_body_required,
             "content": _create_content(operation.body),
         }
+    success: Schema = {"description": "Success."}
+    if operation.result is not None:
+        success["content"] = _create_content(operation.result)
     fields["responses"] = {
-        "200": {"description": "Success.", "content": _create_content(operation.result)},
+        "204" if operation.result is None else "200": success,
         **{str(status): _describe_response(status) for status in sorted(statuses)},
     }
     return fields

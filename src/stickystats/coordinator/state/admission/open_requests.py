@@ -4,7 +4,6 @@ from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from operator import attrgetter
 from typing import Protocol
 
 from stickystats.coordinator.state.accounting.holders import add_count
@@ -38,7 +37,7 @@ class OpenRequests:
         self._definition_bytes = self._total_bytes = 0
         self._bytes_by_analyst: Counter[str] = Counter()
         self._by_sequence: dict[int, Request] = {}
-        self._by_requester: dict[str, dict[bytes, Request]] = defaultdict(dict)
+        self._analyst_sequences: dict[str, list[int]] = defaultdict(list)  # Ascending.
         # Ascending, by dataset.
         self._sequences: dict[str, list[int]] = defaultdict(list)
         self._waiting_sequences: dict[str, list[int]] = defaultdict(list)
@@ -52,7 +51,7 @@ class OpenRequests:
 
     def list_requests(self, analyst: str) -> list[Request]:
         """Return the requests that `analyst` has sent or joined, oldest first."""
-        return sorted(self._by_requester[analyst].values(), key=attrgetter("sequence"))
+        return [self._by_sequence[sequence] for sequence in self._analyst_sequences[analyst]]
 
     def check_capacity(self, analyst: str, size_bytes: int) -> None:
         """Raise `Refused` unless `analyst` may open another request."""
@@ -124,6 +123,13 @@ class OpenRequests:
     def advance_sweep(self, sweep: Sweep, dataset: str, *, only_waiting: bool) -> list[Request]:
         """Return the requests of the next step."""
         sequences = (self._waiting_sequences if only_waiting else self._sequences)[dataset]
+        return self._take_step(sweep, sequences)
+
+    def advance_analyst_sweep(self, sweep: Sweep, analyst: str) -> list[Request]:
+        """As `advance_sweep`, over the requests that `analyst` has sent or joined."""
+        return self._take_step(sweep, self._analyst_sequences[analyst])
+
+    def _take_step(self, sweep: Sweep, sequences: list[int]) -> list[Request]:
         start = bisect_left(sequences, sweep.next_sequence)
         end = min(start + SWEEP_STEP_REQUESTS, bisect_left(sequences, sweep.last_sequence + 1))
         sweep.next_sequence = sequences[end] if end < len(sequences) else sweep.last_sequence + 1
@@ -136,24 +142,25 @@ class OpenRequests:
         release_id, network_id = request.release_id, request.network_snapshot_id
         self._definition_bytes += sign * request.size_bytes
         self.waiting_count += sign * (not request.attempt)
-        add_count(self.payer_counts, request.analyst, sign)
+        if requesters := request.active_requesters:
+            add_count(self.payer_counts, requesters[0].analyst, sign)
         add_count(self.network_counts, network_id, sign)
         network = self._archive.get_network(request.target_network_id or network_id)
         add_count(self.roster_counts, network.record.roster_id, sign)
         for analyst, size_bytes in request.list_sizes():
             self._total_bytes += sign * size_bytes
             add_count(self._bytes_by_analyst, analyst, sign * size_bytes)
-        indexes = [self._by_requester[requester.analyst] for requester in request.requesters]
-        for index in [*indexes, self.decided] if request.is_decided else indexes:
-            if sign > 0:
-                index[release_id] = request
-            else:
-                index.pop(release_id, None)
+        if sign < 0:
+            self.decided.pop(release_id, None)
+        elif request.is_decided:
+            self.decided[release_id] = request
         if request.sequence:
             self._index_sequence(request, sign)
 
     def _index_sequence(self, request: Request, sign: int) -> None:
-        lists = [self._sequences[request.dataset]]
+        analysts = {requester.analyst for requester in request.active_requesters}
+        lists = [self._analyst_sequences[analyst] for analyst in analysts]
+        lists.append(self._sequences[request.dataset])
         if not request.attempt and not request.target_network_id:
             lists.append(self._waiting_sequences[request.dataset])
         if sign > 0:

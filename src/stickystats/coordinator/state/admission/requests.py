@@ -11,6 +11,7 @@ from stickystats.coordinator.state.accounting.restrictions import (
     assign_restrictions,
     list_older_schemas,
 )
+from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL, Cancellations
 from stickystats.coordinator.state.admission.group_versions import check_group_versions
 from stickystats.coordinator.state.admission.idempotency import (
     check_idempotency_key,
@@ -88,6 +89,11 @@ class Admission:
         self.supersession = self._supersession_class(
             *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
             lambda request: self._reserve_request(request, self.ledger.get_demand(request)),
+            self.withdraw_request,
+        )
+        self.cancellations = Cancellations(
+            *(state, archive, self.queue, self.ledger.quotas),
+            self._confirm_request,
             self.withdraw_request,
         )
         self.open_counts = self.queue.payer_counts
@@ -185,7 +191,8 @@ class Admission:
 
     def withdraw_request(self, request: Request, refusal: Refusal) -> None:
         """Refuse `request` whatever its votes are, once no site but a dropped one can hold it."""
-        request.withdrawal = request.withdrawal or refusal
+        if request.withdrawal in (None, CANCELLED_REFUSAL):  # That concerns only the payer.
+            request.withdrawal = refusal
         sites = self._archive.get_network(request.network_snapshot_id).record.sites
         if request.attempt and len(request.dropped_sites) < len(sites):
             return self._observer.on_withdrawn(request)
@@ -214,7 +221,9 @@ class Admission:
             if entry.charged_sites:
                 self._charge_sites(request, entry)
             self.ledger.refund(request)
-            if request.withdrawal:
+            if request.withdrawal == CANCELLED_REFUSAL and request.active_requesters:
+                self._readmit_request(request, request.active_requesters)
+            elif request.withdrawal:
                 self._refuse_request(request, request.withdrawal)
             elif isinstance(entry, Readmit):
                 request.requires_charged_draws |= entry.requires_charged_draws
@@ -292,8 +301,14 @@ class Admission:
         self.supersession.start_sweep(dataset_name)
         self.retry_waiting(dataset_name)
 
+    def can_continue_sweeps(self) -> bool:
+        return bool(self._state.revocation_sweeps) or any(
+            dataset.can_continue_sweep for dataset in self._state.datasets.values()
+        )
+
     def continue_sweeps(self, *, only_new: bool) -> None:
         """A replica applies many entries at once, so only `ContinueSweeps` takes later steps."""
+        self.cancellations.continue_revocation_sweeps(only_new=only_new)
         for name, dataset in self._state.datasets.items():
             running = dataset.supersession_sweep or dataset.retry_sweep
             if only_new and running is not None and running.next_sequence:
@@ -362,6 +377,8 @@ class Admission:
         )
 
     def _assign_key_group(self, request: Request) -> int:
+        if not request.key_groups and request.requesters[0].is_cancelled:
+            request.key_groups = [self.queue.allocate_sequence()]  # Its own group is released.
         request.key_groups = request.key_groups or [request.sequence]
         return request.key_groups[0]
 
@@ -370,6 +387,8 @@ class Admission:
         self._registry.analysts.get_analyst(command.analyst)
         if command.token_hash is not None:
             self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
+        if command.analyst in self._state.revocation_sweeps:
+            raise Refused("unavailable", "the requests of the revoked token are being cancelled")
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)
         if (
@@ -433,7 +452,11 @@ class Admission:
     def _join_request(self, request: Request, equal: Request, command: Admit) -> None:
         """Let `equal` share the open `request`. Sites judge only the payer, so check the others."""
         analyst, [requester] = command.analyst, equal.requesters
-        purposes = [item.purpose for item in request.requesters if item.analyst == analyst]
+        if not (requesters := request.active_requesters):
+            self.queue.check_capacity(analyst, requester.size_bytes)
+        purposes = [item.purpose for item in requesters if item.analyst == analyst]
+        if analyst in request.deferred_cancellations:
+            purposes = []
         if not purposes:
             self.policies.check_request(command, request)
         adds_purpose = bool(command.purpose.strip()) and not any(map(str.strip, purposes))
@@ -578,4 +601,8 @@ class Admission:
         return number
 
     def _refuse_request(self, request: Request, refusal: Refusal) -> None:
+        refusal = refusal if request.active_requesters else CANCELLED_REFUSAL
+        if not request.is_decided:  # A client would otherwise resend it after a rollback.
+            names = request.deferred_cancellations
+            request.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
         refuse_request(self._state, self._archive, self.queue, request, refusal)

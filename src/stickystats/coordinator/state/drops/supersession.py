@@ -148,7 +148,8 @@ class Supersession:
         if (existing := self._state.requests.get(request.release_id)) is not None:
             if existing.attempt:
                 self._ledger.refund(existing)
-                request.requesters = existing.requesters
+                if not existing.requesters[0].is_cancelled:
+                    request.requesters = existing.requesters
             self._queue.remove_request(existing)
             predecessors.append(existing)
         for predecessor in predecessors:

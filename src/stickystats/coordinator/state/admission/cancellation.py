@@ -1,0 +1,119 @@
+"""Cancels analysts' requests for an undecided release.
+
+Sites have judged and logged the payer of an attempt. So if the payer cancels, the attempt is
+withdrawn, and the remaining requesters get a new one once every site has acknowledged the abort.
+
+Until the sites have reported after a reboot or a rollback, lost entries can have decided the
+release. A cancellation is then *deferred*: it is applied just before the decision.
+"""
+
+from collections.abc import Callable, Collection
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.state.accounting.budgets import SiteAmounts
+from stickystats.coordinator.state.accounting.quotas import Quotas
+from stickystats.coordinator.state.admission.open_requests import OpenRequests
+from stickystats.coordinator.state.archive import Archive, RefusedRelease
+from stickystats.coordinator.state.commands import CancelRelease
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
+from stickystats.protocol.messages import Refusal
+
+CANCELLED_REFUSAL = Refusal(
+    "cancelled", "the request was cancelled at no cost; it can be sent again"
+)
+DECIDED_DETAIL = "every site has accepted the release, so it is charged and cannot be cancelled"
+DEFERRED_DETAIL = (
+    "the coordinator has rebooted or was rolled back; the cancellation takes effect once the "
+    "sites have reported that the release is undecided"
+)
+
+
+class Cancellations:
+    def __init__(
+        self,
+        state: CoordinatorState,
+        archive: Archive,
+        queue: OpenRequests,
+        quotas: Quotas,
+        is_confirmed: Callable[[Request], bool],
+        withdraw_request: Callable[[Request, Refusal], None],
+    ) -> None:
+        self._state = state
+        self._archive = archive
+        self._queue = queue
+        self._quotas = quotas
+        self._is_confirmed = is_confirmed
+        self._withdraw_request = withdraw_request
+
+    def cancel_release(self, command: CancelRelease) -> None:
+        """Raise `Refused` unless the analyst no longer has a pending request for the release."""
+        analyst, release_id = command.analyst, command.release_id
+        request = self._state.requests.get(release_id) or self._archive.get_release(release_id)
+        if request is None:
+            raise Refused("not_found", f"there is no release {release_id.hex()}")
+        if isinstance(request, RefusedRelease):
+            return
+        if not isinstance(request, Request) or request.is_decided:
+            raise Refused("already_decided", DECIDED_DETAIL)
+        analysts = {item.analyst for item in request.active_requesters}
+        if analysts and not self._state.analysts[analyst].is_administrator:
+            if analyst not in analysts and analyst not in request.personal_refusals:
+                raise Refused("forbidden", f"analyst {analyst!r} has not requested this release")
+            analysts &= {analyst}
+        if not self._cancel_requesters(request, analysts):
+            raise Refused("unavailable", DEFERRED_DETAIL)
+
+    def start_revocation_sweep(self, analyst: str) -> None:
+        self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
+
+    def continue_revocation_sweeps(self, *, only_new: bool) -> None:
+        """Take one step of one sweep. `only_new` is as in `Admission.continue_sweeps`."""
+        for analyst, sweep in self._state.revocation_sweeps.items():
+            if only_new and sweep.next_sequence:
+                continue
+            sweep.last_sequence = self._state.last_request_sequence  # A readmission renumbers.
+            for request in self._queue.advance_analyst_sweep(sweep, analyst):
+                self._cancel_requesters(request, [analyst])
+            if sweep.is_finished:
+                del self._state.revocation_sweeps[analyst]
+            return
+
+    def apply_before_decision(self, request: Request) -> None:
+        """Apply the deferred cancellations, and those that a revocation's sweep has not reached."""
+        if analysts := {*request.deferred_cancellations, *self._state.revocation_sweeps}:
+            self._cancel_requesters(request, analysts)
+
+    def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
+        """Return False if the cancellation is deferred."""
+        names = [item.analyst for item in request.active_requesters if item.analyst in analysts]
+        if not names or request.is_decided:
+            return True
+        dataset = self._state.datasets[request.dataset]
+        with self._queue.update_request(request):
+            if not (dataset.is_open and self._is_confirmed(request)):
+                deferred_names = dict.fromkeys([*request.deferred_cancellations, *names])
+                request.deferred_cancellations = tuple(deferred_names)
+                return False
+            request.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
+            self._remove_requesters(request, analysts)
+        dataset.needs_retry = True
+        if request.requesters[0].is_cancelled:
+            self._withdraw_request(request, CANCELLED_REFUSAL)
+        return True
+
+    def _remove_requesters(self, request: Request, analysts: Collection[str]) -> None:
+        payer, *others = request.requesters
+        others = [item for item in others if item.analyst not in analysts]
+        if payer.analyst not in analysts:
+            request.requesters = [payer, *others]
+        elif others and not request.attempt:
+            request.requesters = others
+        else:
+            request.requesters = [replace(payer, is_cancelled=True), *others]
+            if request.attempt:  # Only the budgets, which sites hold too, wait for the abort.
+                self._quotas.remove_reservation(request)
+                self._quotas.add_reservation(request, SiteAmounts((), 0, {}))
+        if not request.active_requesters:
+            while request.key_groups:
+                self._archive.release_key_group(request.key_groups.pop())
