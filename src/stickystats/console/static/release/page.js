@@ -17,6 +17,7 @@ import {
 import { formatCount, formatId } from "../ui/format.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
+import { nameDerivedColumns } from "./names.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { ResultView } from "./result.js";
 import { verifyDocument } from "./verification.js";
@@ -56,7 +57,7 @@ async function waitForDocument(container, releaseId, signal) {
 }
 
 function renderResult(release, index, description, signal) {
-  const result = release.statistics[index];
+  const result = nameDerivedColumns(release.statistics[index]);
   const fileName = `release-${formatId(release.id)}-${index + 1}.csv`;
   const download = createButton("Download CSV", async () =>
     downloadFile(fileName, await createCsv(result)),
