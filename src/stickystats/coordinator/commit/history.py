@@ -25,6 +25,7 @@ from stickystats.protocol.messages import (
     encode,
     get_restricted_ids,
 )
+from stickystats.protocol.policy import list_policy_roster_ids
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import read_schema_part
 
@@ -50,13 +51,13 @@ def read_history(
             for name, view in views.items()
             if name in machine.state.datasets and machine.registry.get_view(site, name)
         }
-        pooled_ids = filter(None, (view.policy.pooled_roster_id for view in views.values()))
+        roster_ids = [key for view in views.values() for key in list_policy_roster_ids(view.policy)]
         return HistoryPage(
             position,
             query.query_id,
             views=views,
             offers=offers,
-            rosters=tuple(filter(None, map(machine.archive.find_roster, pooled_ids))),
+            rosters=tuple(filter(None, map(machine.archive.find_roster, roster_ids))),
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
             superseded_attempts=tuple(
                 number for item in machine.state.requests.values() for number in item.supersedes

@@ -166,6 +166,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
+    max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -334,6 +335,12 @@ class RecordHour(Entry, frozen=True, tag=51):
     """The leader has measured another hour on its monotonic clock."""
 
 
+class PinOfferedRoster(Entry, frozen=True, tag=83):
+    """It has no effect unless the standing approval covers `roster`."""
+
+    roster: Roster
+
+
 class UnpinRosters(Entry, frozen=True, tag=8):
     dataset: str
     below_version: int
@@ -363,6 +370,7 @@ AnyEntry = (
     | ConfirmEvent
     | CheckCoordinator
     | RecordHour
+    | PinOfferedRoster
     | UnpinRosters
     | RaiseSparseFloor
 )
