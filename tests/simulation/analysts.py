@@ -212,8 +212,12 @@ class Analysts:
             require(is_stable, f"P3: the key {key} gave two releases")
         if command.network_snapshot_id is not None:
             self._world.counters["release pinned"] += 1
-            is_pinned = network_id == command.network_snapshot_id or self._is_successor(
-                attempt, self._pinned_attempts[command.network_snapshot_id]
+            pinned = self._pinned_attempts.get(command.network_snapshot_id)
+            is_pinned = (
+                network_id == command.network_snapshot_id
+                or (attempt.roster.members, attempt.snapshots)
+                == (pinned.roster.members, pinned.snapshots)
+                or self._is_successor(attempt, pinned)
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None:

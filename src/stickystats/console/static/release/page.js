@@ -48,8 +48,8 @@ async function waitForDocument(container, releaseId, signal) {
   const { heading, notice, outcome } = createPendingView(releaseId, signal);
   const path = `/v1/releases/${releaseId}?wait=${POLL_WAIT_S}`;
   for (;;) {
-    const { status, blob } = await retryCall(() => callApi(path, { signal }), signal);
-    if (status === 200) return blob;
+    const { status, blob, missingSites } = await retryCall(() => callApi(path, { signal }), signal);
+    if (status === 200) return { blob, missingSites };
     const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
     notice.textContent = `Waiting for ${sites}`;
     if (!container.contains(heading)) setChildren(container, heading, notice, outcome);
@@ -136,9 +136,9 @@ export async function showRelease(container, context) {
   if (!/^[0-9a-f]{64}$/i.test(parameter)) {
     throw new Error("A release id has 64 hexadecimal digits.");
   }
-  let blob;
+  let blob, missingSites;
   try {
-    blob = await waitForDocument(container, parameter, signal);
+    ({ blob, missingSites } = await waitForDocument(container, parameter, signal));
   } catch (error) {
     if (error.status !== REFUSED_STATUS) throw error;
     // The operator can abandon a charged release, so the detail of that code states the cost.
@@ -168,5 +168,8 @@ export async function showRelease(container, context) {
   const results = page.releases[0].statistics.map(({ description }, index) =>
     renderResult(release, index, description, signal),
   );
-  setChildren(container, heading, verdict, results);
+  const notices = missingSites
+    ? [createElement("p.notice.warning", {}, `Missing sites: ${missingSites}`)]
+    : [];
+  setChildren(container, heading, verdict, notices, results);
 }
