@@ -35,6 +35,10 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [drops.md](drops.md) | A drop never draws again |
 | [epoch.md](epoch.md) | A rollback starts a fenced epoch |
 | [estimates.md](estimates.md) | Margins, the catalogue, and the console on large documents |
+| [derived-outcomes.md](derived-outcomes.md) | Rates, adjusted ratios and survival in the client |
+| [event-kernel.md](event-kernel.md) | The event store and its kernels |
+| [event-loading.md](event-loading.md) | Loading event tables |
+| [operator-rehearsal.md](operator-rehearsal.md) | Restore rehearsals, site states and growing a group |
 | [event-language.md](event-language.md) | The event language and its canonical form |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
 | [event-wiring.md](event-wiring.md) | Connecting the event language |

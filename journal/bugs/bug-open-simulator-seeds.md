@@ -11,6 +11,9 @@ Each needs a rollback of a site and one of the coordinator.
 |---|---|---|
 | 3012421, 3066469, 3072383 | A quota is too low. Only one restored site reports the commit, which has no signature, so it is charged with no payer. A later confirmation finds the draw charged. | The history signs each release's payer, site, snapshot and definitions, and the restore stores that. |
 
+Of 5,000 new seeds after the fix of the lost releases, two failed. 3201529 resembles the bug above. 3300703 is not traced:
+a pooled request gets a `site_policy` refusal without a cause.
+
 ## Errors of the checker, fixed
 
 | Seeds | Error | New check |
