@@ -38,7 +38,6 @@ Each `bug-*.md` file describes a bug: who found it, its cause, its fix or why it
 | [derived-outcomes.md](derived-outcomes.md) | Rates, adjusted ratios and survival in the client |
 | [event-kernel.md](event-kernel.md) | The event store and its kernels |
 | [event-loading.md](event-loading.md) | Loading event tables |
-| [operator-rehearsal.md](operator-rehearsal.md) | Restore rehearsals, site states and growing a group |
 | [event-language.md](event-language.md) | The event language and its canonical form |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
 | [event-wiring.md](event-wiring.md) | Connecting the event language |

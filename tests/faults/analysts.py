@@ -19,7 +19,6 @@ from benchmarks.traffic import DATASET, HEAVY_SHAPES, Traffic
 from stickystats.client.client import Client
 from stickystats.client.errors import RateLimited, Refused, ReleasePending, Unavailable
 from tests.faults import statistics as generated
-from tests.faults.events import add_event_condition
 from tests.faults.record import (
     MAX_CLOCK_ERROR_S,
     Action,
@@ -140,8 +139,7 @@ class Api:
 
 
 class Analysts:
-    def __init__(self, api: Api, writer: RecordWriter, seed: int, has_events: bool = False):
-        self._has_events = has_events
+    def __init__(self, api: Api, writer: RecordWriter, seed: int):
         self._api = api
         self._writer = writer
         self._traffic = Traffic(seed, 1)
@@ -243,13 +241,13 @@ class Analysts:
         await self._complete_request(self.create_request(json.loads(request.body)["statistics"]))
 
     async def request_exact_values(self) -> None:
-        request = self.create_request(self._create_exact_statistics())
+        request = self.create_request(generated.create_exact_statistics(self._random))
         analyst = self._random.choice(self._names[LIMITED_ANALYST_COUNT:])
         await self._complete_request(request, analyst)
 
     async def request_pooled(self) -> None:
         """Request totals with the smallest noise, and at the same time some of the same draws."""
-        exact = [item | {"rho": "0.25"} for item in self._create_exact_statistics()]
+        exact = [item | {"rho": "0.25"} for item in generated.create_exact_statistics(self._random)]
         statistics = [*exact, self._create_broad_count()]
         analyst = self._random.choice(self._names[LIMITED_ANALYST_COUNT:])
         requests = [self.create_request(items, "pooled") for items in (statistics, statistics[2:])]
@@ -414,10 +412,6 @@ class Analysts:
             self.release_ids[fields["id"]] = None
         self._writer.write_event(call)
         return call
-
-    def _create_exact_statistics(self) -> list[Json]:
-        statistics = generated.create_exact_statistics(self._random)
-        return add_event_condition(statistics, self._random) if self._has_events else statistics
 
     def _create_broad_count(self, variant: int = 0) -> Json:
         """Return a new count of most rows, which tells a site's snapshots apart despite noise."""

@@ -44,7 +44,6 @@ class Options:
     action_interval_s: float = 1.5
     actions: Sequence[str] = ACTION_NAMES
     extra_row_count: int = 0
-    has_events: bool = False  # The schema must be that of `events.write_schema`.
     fixed_sites: Sequence[str] = ()  # They keep their first source, which other machines change.
     publishes_in_processes: bool = False  # Faster with many sites; excludes `private_directories`.
     # By site replica: a directory that only it can read, from which its site publishes.
@@ -79,7 +78,7 @@ class Recorder:
         options = self._options
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
         self._api = Api(self._cluster_directory / CLIENT_CONFIG_NAME)
-        self._analysts = Analysts(self._api, self.writer, options.seed, options.has_events)
+        self._analysts = Analysts(self._api, self.writer, options.seed)
         async with self._api.session:
             await self._prepare_network()
             self._print_stage("load")
@@ -120,7 +119,6 @@ class Recorder:
                 options.extra_row_count,
                 self._sample_executors[-1],
                 self._publish_executor,
-                options.has_events,
             )
         for node, directory in options.private_directories.items():
             steward = self.stewards[node.rpartition("-")[0]]

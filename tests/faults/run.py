@@ -20,11 +20,9 @@ from pathlib import Path
 
 from benchmarks.traffic import DATASET
 from stickystats.cluster import processes
-from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults.checker import check_record
 from tests.faults.disks import inspect_disks
-from tests.faults.events import write_schema
 from tests.faults.injector import CONCURRENT_FAULT_COUNT, FAULTS, Injector
 from tests.faults.machines import HOSTS, create_private_directory
 from tests.faults.record import (
@@ -64,12 +62,9 @@ def record_local_run(
 
     The first sites have a host for each replica, and the site that joins has one host.
     """
-    schema_path = write_schema(directory) if options.has_events else SCHEMA_PATH
     with (
         create_private_directory(directory / "private", SOURCE_HOLDER) as private_directory,
-        start_network(
-            directory, site_count, schema_path=schema_path, fault_rate=CALL_FAULT_RATE, hosts=HOSTS
-        ) as network,
+        start_network(directory, site_count, fault_rate=CALL_FAULT_RATE, hosts=HOSTS) as network,
     ):
         options = replace(options, private_directories={SOURCE_HOLDER: private_directory})
         network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
@@ -186,7 +181,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--no-check", action="store_true", help="only record, to add other machines' events first"
     )
-    parser.add_argument("--events", action="store_true", help="add an event table, and query it")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
     return parser.parse_args()
 
@@ -201,7 +195,6 @@ def main() -> bool:
         arguments.rate,
         actions=arguments.actions,
         extra_row_count=arguments.extra_rows,
-        has_events=arguments.events,
         fixed_sites=arguments.fixed_sites,
     )
     with tempfile.TemporaryDirectory() as temporary_name:

@@ -27,8 +27,6 @@ from stickystats.steward.audit_report import read_records
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.source_checks import UnreadableSources
-from stickystats.store.options import LoadOptions
-from tests.faults import events
 from tests.faults.record import Action, Ledger, RecordWriter, SiteSample
 from tests.support.pooled import set_max_colluding
 
@@ -70,7 +68,6 @@ class Steward:
         extra_row_count: int,
         sample_executor: Executor,
         publish_executor: Executor,
-        has_events: bool = False,
     ):
         """`extra_row_count` applies only to one site in LARGE_SITE_PERIOD, from the first.
 
@@ -92,7 +89,6 @@ class Steward:
         self.budget_change_count = 0
         self._sample_executor = sample_executor
         self._publish_executor = publish_executor
-        self._has_events = has_events
 
     def get_published_path(self, source: Source) -> Path:
         """Return the copy that the site watches, which `drift_source` changes."""
@@ -113,17 +109,13 @@ class Steward:
         return site_commands.get_budget(self.site_directory, DATASET)
 
     def publish_source(self, source: Source, retire_previous: bool = False) -> None:
-        path = self.get_published_path(source)
-        event_paths = ((events.TABLE, events.write_events(path)),) if self._has_events else ()
-
         def run_publication(is_unwatched: bool) -> None:
             self._publish_executor.submit(
                 site_commands.publish_snapshot,
                 self.site_directory,
                 DATASET,
                 source.snapshot,
-                [path],
-                options=LoadOptions(event_paths=event_paths),
+                [self.get_published_path(source)],
                 retire_previous=retire_previous,
                 is_unwatched=is_unwatched,
             ).result()

@@ -8,7 +8,6 @@ from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
-from tests.simulation.cancellations import cancel_request
 from tests.simulation.fixtures import (
     EVENT_QUERIES,
     EXTENSION_EVENT_QUERIES,
@@ -29,7 +28,7 @@ from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
 
 ANALYST_NAMES = ("ana", "ben", "cho")
-WITHDRAWAL_CODES = ("roster_changed", "unavailable", "cancelled")
+WITHDRAWAL_CODES = ("roster_changed", "unavailable")
 
 
 @dataclass(eq=False)
@@ -111,9 +110,6 @@ class Analysts:
             yield 100
         submission.refusal, submission.is_admitted = outcome.refusal, outcome.refusal is None
         if submission.is_admitted:
-            rate = world.profile.cancellation_rate
-            if rate and world.is_faulty and self._random.random() < rate:
-                world.start_work(cancel_request(world, analyst, outcome.release_id), self._dataset)
             known_replica = replica if self._random.random() < 0.8 else None
             yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
         if submission.refusal is not None:
@@ -155,8 +151,6 @@ class Analysts:
             yield 20
 
     def _is_transient(self, refusal):
-        if refusal.code == "unavailable" and "revoked token" in refusal.detail:
-            return True  # Until the sweep of the revocation has finished.
         if refusal.code == "unavailable":  # The dataset is closed.
             return self._model.rollback_count > 0
         return refusal.code == STALE_SCHEMA
@@ -165,7 +159,7 @@ class Analysts:
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
 
         def read_release(coordinator, resolve, release_id=release_id):
-            release = coordinator.machine.get_visible_release(release_id)
+            release = coordinator.machine.get_release(release_id)
             if self._may_be_lost(submission):
                 return resolve((None, None))
             require(release is not None, "P7: an accepted request is unknown")
@@ -218,12 +212,8 @@ class Analysts:
             require(is_stable, f"P3: the key {key} gave two releases")
         if command.network_snapshot_id is not None:
             self._world.counters["release pinned"] += 1
-            pinned = self._pinned_attempts.get(command.network_snapshot_id)
-            is_pinned = (
-                network_id == command.network_snapshot_id
-                or (attempt.roster.members, attempt.snapshots)
-                == (pinned.roster.members, pinned.snapshots)
-                or self._is_successor(attempt, pinned)
+            is_pinned = network_id == command.network_snapshot_id or self._is_successor(
+                attempt, self._pinned_attempts[command.network_snapshot_id]
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None:

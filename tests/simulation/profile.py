@@ -77,7 +77,6 @@ class Profile:
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
     upgrades_replicas: bool = False
     has_events: bool = False
-    cancellation_rate: float = 0
 
 
 def _draw_weighted_names(random, names):
@@ -201,7 +200,6 @@ _POOLED = {"unit": "rho", "pooled_rate": 0.6}
 # A preset overrides part of the drawn profile, to make one class of bugs frequent.
 PRESETS = {
     "swarm": {},
-    "cancellations": {"cancellation_rate": 0.4},
     "upgrades": {"upgrades_replicas": True},
     "disks": _CONSENSUS | {"fault_names": ("damage_disk", "partition_group", "crash_process")},
     "stale_leader": _CONSENSUS | {"fault_names": ("revive_stale_leader",)},

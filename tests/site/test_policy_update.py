@@ -51,8 +51,6 @@ def test_concurrent_changes_all_apply_and_each_limit_is_enforced(network):
         "requires_purpose": False,
         "pooled_max_colluding": None,
         "pooled_roster_id": None,
-        "max_dropped_sites": 0,
-        "approved_roster_id": None,
         "period_spending": "100",
     }
     assert_policy_refuses(request_count(network, "101"), "paused")

@@ -469,8 +469,7 @@ class Client:
             if body is not None:
                 requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))
             if response.status == 200:
-                missing_sites = response.headers.get("Missing-Sites", "").replace(",", " ").split()
-                return Release(response.body, self._fetch_roster, requested, missing_sites)
+                return Release(response.body, self._fetch_roster, requested)
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
             if response.status == 202:
                 if time.monotonic() >= deadline_s:

@@ -32,19 +32,15 @@ class ConnectionPool:
     """Sends each request to the coordinator that was last found to be responsive. Thread-safe."""
 
     def __init__(
-        self,
-        urls: Sequence[str],
-        token: str,
-        ca_file: str | os.PathLike[str] | None = None,
-        proxy: str | None = None,
+        self, urls: Sequence[str], token: str, ca_file: str | os.PathLike[str] | None = None
     ) -> None:
         if isinstance(urls, str) or not urls:
             raise ConfigurationError("urls must be a list of at least one coordinator URL")
         if not (token and token.isascii() and token.isprintable()):
             raise ConfigurationError("token must be a non-empty string of printable ASCII")
-        self._endpoints = [Endpoint(url, ca_file, proxy) for url in urls]
+        self._endpoints = [Endpoint(url, ca_file) for url in urls]
         self._preferred_endpoint = self._endpoints[random.randrange(len(urls))]
-        self._token, self._ca_file, self._proxy = token, ca_file, proxy
+        self._token, self._ca_file = token, ca_file
         # By replica name. It is replaced and never modified, so threads need no lock.
         self._moved_endpoints: dict[str, Endpoint] = {}
         self._moved_header = ""  # The latest one.
@@ -159,7 +155,7 @@ class ConnectionPool:
         known_endpoints = {endpoint.url: endpoint for endpoint in self._get_endpoint_order()}
         for name, url in urls.items():
             with suppress(ConfigurationError):
-                endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file, self._proxy)
+                endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file)
                 if endpoint.has_tls:
                     self._moved_endpoints = self._moved_endpoints | {name: endpoint}
         for endpoint in set(known_endpoints.values()).difference(self._get_endpoint_order()):

@@ -68,7 +68,6 @@ class Release:
         document: bytes,
         fetch_roster: Callable[[str], bytes] | None = None,
         requested: Sequence[RequestedStatistic] = (),
-        missing_sites: Sequence[str] = (),
     ) -> None:
         fields = _decode_document(document)
         self.document = document
@@ -77,7 +76,6 @@ class Release:
         self.snapshot = fields.snapshot
         self.roster = fields.roster
         self.sites = fields.sites
-        self.missing_sites = list(missing_sites)  # Temporarily dropped. Not in the document.
         self.statistics = list(map(Result, fields.statistics, chain(requested, repeat(None))))
         self._requested = requested
         self.output: Output = "pooled" if fields.format == POOLED_DOCUMENT_FORMAT else "sites"
@@ -159,7 +157,7 @@ class Release:
         return (
             f"Release {self.id[:12]} of {self.dataset!r}: {len(self.statistics)} "
             f"statistics from {len(self.sites)} sites"
-        ) + (f", without {', '.join(self.missing_sites)}" if self.missing_sites else "")
+        )
 
     def _get_coordinator_roster(self) -> bytes:
         if self._fetch_roster is None:

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 EVENT_SCHEMA_PATH = Path(__file__).with_name("clinical.schema.toml")
+CONCEPTS_PATH = Path(__file__).with_name("concepts.csv")
 COXIB_HAZARD_RATIO = 0.5
 REFILL_DAYS = (0, 30, 60)
 

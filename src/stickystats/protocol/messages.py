@@ -104,9 +104,6 @@ class Policy(Message, frozen=True):
     requires_purpose: bool = False
     pooled_max_colluding: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] | None = None
     pooled_roster_id: Digest | None = None  # The roster that `pooled_max_colluding` refers to.
-    max_dropped_sites: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] = 0
-    # The latest roster that the steward approved manually, once `max_dropped_sites` has been set.
-    approved_roster_id: Digest | None = None
 
 
 class SnapshotView(Message, frozen=True):

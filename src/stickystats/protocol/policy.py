@@ -25,13 +25,8 @@ class Draw(Protocol):
 
 def get_policy_fields(policy: Policy) -> dict[str, object]:
     """Return the settings by name, as JSON values."""
-    fields = asdict(policy).items()
-    return {name: value.hex() if isinstance(value, bytes) else value for name, value in fields}
-
-
-def list_policy_roster_ids(policy: Policy) -> list[bytes]:
-    """Return the rosters that a restore of `policy` needs."""
-    return list(filter(None, (policy.pooled_roster_id, policy.approved_roster_id)))
+    roster_id = policy.pooled_roster_id
+    return asdict(policy) | {"pooled_roster_id": roster_id and roster_id.hex()}
 
 
 def check_requester(policy: Policy, analyst: str, purpose: str) -> Refusal | None:

@@ -51,7 +51,6 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     authority_file: Path
     genesis_file: Path
     listen_host: str | None = None  # The interface to bind, if it is not the advertised host.
-    listen_addresses: dict[str, str] = {}  # By advertised address: what to bind in its place.
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
     # Sites only.
@@ -79,9 +78,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise ValueError(f"fault_rate must be in [0, 1], got {self.fault_rate}")
         if missing := [name for name in _ROLE_FIELDS[self.role] if getattr(self, name) is None]:
             raise ValueError(f"role {self.role!r} requires {', '.join(missing)}")
-        listen_addresses = filter(
-            None, (self.site_address, self.api_address, *self.listen_addresses.values())
-        )
+        listen_addresses = filter(None, (self.site_address, self.api_address))
         for address in (*self.peers.values(), *self.coordinators.values(), *listen_addresses):
             parse_address(address)
         check_proxy(self.proxy)
@@ -93,8 +90,6 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def get_bind_address(self, address: str) -> tuple[str, int]:
         """Return the (host, port) to listen on for the advertised `address`."""
-        if address in self.listen_addresses:
-            return parse_address(self.listen_addresses[address])
         host, port = parse_address(address)
         return self.listen_host or host, port
 

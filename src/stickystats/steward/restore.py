@@ -13,7 +13,7 @@ from stickystats.protocol.messages import (
     SiteEvent,
     encode,
 )
-from stickystats.protocol.policy import get_policy_fields, list_policy_roster_ids
+from stickystats.protocol.policy import get_policy_fields
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.schema.model import decode_schema, is_schema_subset
 from stickystats.site.server.builds import UNKNOWN_BUILDS
@@ -192,10 +192,9 @@ class RestorePlan:
         if name in self._comparison.local.unaccounted_datasets:
             lost_views = [replace(view, settings_signature=b"") for view in lost_views]
         merged = merge_settings(local, lost_views)
-        # The signed policy names these rosters by digest, so the steward has approved them.
-        for roster_id in list_policy_roster_ids(merged.policy):
-            if roster := self._comparison.rosters.get(roster_id):
-                self._approvals.append(commands.RestoreReleases((), (roster,)))
+        # The signed policy names this roster by its digest, so the steward has approved it.
+        if roster := self._comparison.rosters.get(merged.policy.pooled_roster_id or b""):
+            self._approvals.append(commands.RestoreReleases((), (roster,)))
         yield from _describe_settings(local, merged, latest)
         for view in lost_views:
             yield from _describe_snapshots(local, view)

@@ -55,22 +55,9 @@ def create_network(
     replicas: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
     hosts: HostsOption = None,
     base_port: BasePortOption = None,
-    site_addresses: Annotated[
-        str | None, typer.Option(metavar="HOST:PORT,...", help="Where sites reach each replica.")
-    ] = None,
-    api_addresses: Annotated[
-        str | None, typer.Option(metavar="HOST:PORT,...", help="Where analysts reach each replica.")
-    ] = None,
 ) -> None:
     """Create the coordinator of a network with no sites, and client.toml."""
-    network.init_network(
-        directory,
-        replicas,
-        base_port,
-        parse_hosts(hosts),
-        parse_hosts(site_addresses) or (),
-        parse_hosts(api_addresses) or (),
-    )
+    network.init_network(directory, replicas, base_port, parse_hosts(hosts))
     print(f"Created the coordinator in {directory}.")
     print(f"The administrator's token is in {directory / network.CLIENT_CONFIG_NAME}.")
     if hosts is None:

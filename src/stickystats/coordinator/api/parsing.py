@@ -25,14 +25,9 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_bounded,
 )
 from stickystats.coordinator.state.accounting.restrictions import list_older_schemas
-from stickystats.coordinator.state.archive import (
-    MAX_BYTES_WITHOUT_SOURCE,
-    Saved,
-    get_idempotency_id,
-)
+from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Saved
 from stickystats.coordinator.state.commands import Admit
-from stickystats.coordinator.state.model import Refused, Request, get_source_digest
-from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
+from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
@@ -84,51 +79,14 @@ class BodyParser:
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
     ) -> tuple[Admit, ParsedBody]:
         """Make `request.parsed_body` valid for the snapshot that the request resolves to."""
-        parsed = request.parsed_body
-        name, pinned_id = (
-            (parsed.dataset, parsed.pinned_id) if parsed else read_target(request.body)
-        )
-        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
-        build_on_network = partial(self._build_on_network, caller, request, target)
-        searched_ids, selected_id = self._select_networks(target)
-        for network_id in searched_ids:
-            with suppress(InvalidRequest):
-                command, parsed = await build_on_network(network_id)
-                release = self._backend.machine.get_release(parsed.get_release_id(network_id))
-                if isinstance(release, Saved | Request):  # A redirect leads to fewer sites.
-                    return command, parsed
-        return await build_on_network(selected_id)
-
-    def _select_networks(self, target: Admit) -> tuple[list[bytes], bytes | None]:
-        """Return the network snapshots to search for the release, and the pin for a new one."""
-        machine, pinned_id = self._backend.machine, target.network_snapshot_id
-        try:
-            network_id = machine.admission.resolve_network(target)
-        except Refused:
-            return [], pinned_id
-        archive, key = machine.archive, target.idempotency_key
-        equivalent_ids = list_equivalent_networks(archive, network_id)
-        if len(equivalent_ids) < 2:
-            return [], pinned_id
-        if key is not None and archive.get_idempotency(get_idempotency_id(target.analyst, key)):
-            return [], pinned_id
-        roster_id = machine.registry.get_dataset(target.dataset).roster_id
-        if pinned_id and archive.get_network(equivalent_ids[-1]).record.roster_id == roster_id:
-            pinned_id = equivalent_ids[-1]
-        return list(dict.fromkeys([network_id, *equivalent_ids])), pinned_id
-
-    async def _build_on_network(
-        self, caller: Caller, request: ApiRequest, target: Admit, selected_id: bytes | None
-    ) -> tuple[Admit, ParsedBody]:
-        """The command pins `selected_id`, instead of the network snapshot of `target`."""
         body, parsed = request.body, request.parsed_body
-        name, pinned_id = target.dataset, target.network_snapshot_id
+        name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else read_target(body)
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
         inherited_release_count = dataset.inherited_release_count
         site_event_count = machine.admission.mechanisms.count_site_events()
-        target = replace(target, network_snapshot_id=selected_id)
+        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
         try:
             network_id = machine.admission.resolve_network(target)
         except Refused:
@@ -144,7 +102,7 @@ class BodyParser:
             raise
         record = machine.archive.get_network(network_id).record
         version = record.schema_version if record.dataset == name else len(schemas)
-        site_count, cached = record.context[1], parsed
+        site_count, cached = len(record.sites), parsed
 
         async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
@@ -171,11 +129,11 @@ class BodyParser:
         request.source_digest = get_source_digest(canonical.source)
         needs_source = sum(map(len, canonical.definitions)) > MAX_BYTES_WITHOUT_SOURCE
         command = Admit(
-            *(caller.name, name, selected_id, parsed.schema_version),
+            *(caller.name, name, pinned_id, parsed.schema_version),
             definitions=canonical.definitions,
             costs=canonical.costs,
             purpose=canonical.purpose,
-            idempotency_key=target.idempotency_key,
+            idempotency_key=idempotency_key,
             site_count=parsed.pooling.site_count,
             value_count=canonical.value_count,
             token_hash=caller.token_hash,

@@ -25,7 +25,6 @@ from stickystats.protocol.messages import (
     encode,
     get_restricted_ids,
 )
-from stickystats.protocol.policy import list_policy_roster_ids
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import read_schema_part
 
@@ -51,13 +50,13 @@ def read_history(
             for name, view in views.items()
             if name in machine.state.datasets and machine.registry.get_view(site, name)
         }
-        roster_ids = [key for view in views.values() for key in list_policy_roster_ids(view.policy)]
+        pooled_ids = filter(None, (view.policy.pooled_roster_id for view in views.values()))
         return HistoryPage(
             position,
             query.query_id,
             views=views,
             offers=offers,
-            rosters=tuple(filter(None, map(machine.archive.find_roster, roster_ids))),
+            rosters=tuple(filter(None, map(machine.archive.find_roster, pooled_ids))),
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
             superseded_attempts=tuple(
                 number for item in machine.state.requests.values() for number in item.supersedes

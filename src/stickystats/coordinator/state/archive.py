@@ -1,6 +1,5 @@
 """The coordinator's unbounded history, as typed views of its replicated records."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -36,7 +35,6 @@ _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
 _SOURCE = b"Y"
-_EQUAL_ROSTERS = b"E"
 _REOPENED_PAYER = b"H"
 _POOLED_SUFFIX = b"p"
 _ABORTED_MARKER = b"\x02"
@@ -51,12 +49,11 @@ class NetworkRecord(Message, frozen=True):
     sites: tuple[str, ...]
     snapshots: tuple[str, ...]
     as_of: tuple[str | None, ...]
-    missing_sites: tuple[str, ...] = ()  # As `Dataset.missing_sites`, when it was recorded.
 
     @property
     def context(self) -> tuple[int, int]:
-        """What a request's canonical form depends on: the schema version and the member count."""
-        return self.schema_version, len(self.sites) + len(self.missing_sites)
+        """What a request's canonical form depends on: the schema version and the site count."""
+        return self.schema_version, len(self.sites)
 
 
 @dataclass(frozen=True, slots=True)
@@ -190,20 +187,8 @@ class Archive:
 
     def list_used_rosters(self) -> list[Roster]:
         """Return the rosters that have a network snapshot, which a withdrawn proposal lacks."""
-        roster_ids = {record.roster_id for record in self.scan_networks()}
+        roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
         return list(filter(None, map(self.find_roster, sorted(roster_ids))))
-
-    def list_equal_roster_ids(self, roster_id: bytes) -> list[bytes]:
-        """See `registry.returning_rosters`."""
-        record = self._records.get(_EQUAL_ROSTERS + roster_id)
-        return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
-
-    def put_equal_roster_ids(self, roster_ids: list[bytes]) -> None:
-        for roster_id in roster_ids:
-            self._records.put(_EQUAL_ROSTERS + roster_id, encode(roster_ids))
-
-    def scan_networks(self) -> Iterator[NetworkRecord]:
-        return (_decode_network(record) for _, record in self._records.scan(_NETWORK))
 
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:
@@ -213,8 +198,7 @@ class Archive:
 
     def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
         if self.find_network(network_snapshot_id) is None:
-            fields = _omit_empty_end(*astuple(record))
-            self._records.put(_NETWORK + network_snapshot_id, encode(fields))
+            self._records.put(_NETWORK + network_snapshot_id, encode(record))
 
     def put_partial_network(self, network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
         """Return the id of a network snapshot of `sites` alone, which only the ledger uses."""

@@ -119,8 +119,6 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
     is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
-    # Dropped under a standing approval, and still in the roster that some steward approved.
-    missing_sites: tuple[str, ...] = ()
 
     @property
     def accounts(self) -> dict[str, Account]:

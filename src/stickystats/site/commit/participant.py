@@ -213,7 +213,6 @@ class Participant:
         self._save_revocations(message.revocation_ids)
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
-            self._pin_offered_rosters(self.reporter.offers or {})
             self._responder.abort_closed_attempts(message.floors)
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
@@ -370,13 +369,6 @@ class Participant:
         for name, dataset in self.machine.state.datasets.items():
             if needs_sparse_floor(dataset) and dataset.list_forgettable_attempts(floor):
                 self._propose(commands.RaiseSparseFloor(self._get_time_ms(), name, floor))
-
-    def _pin_offered_rosters(self, offers: dict[str, messages.DatasetOffer]) -> None:
-        """Propose one roster per dataset. Its entry causes a status, and so the next call."""
-        can_pin_roster = self.machine.administration.can_pin_offered_roster
-        for offer in filter(None, map(offers.get, self.machine.state.datasets)):
-            if roster := next(filter(can_pin_roster, offer.rosters), None):
-                self._propose(commands.PinOfferedRoster(self._get_time_ms(), roster))
 
     def _unpin_rosters(self, oldest_versions: dict[str, int]) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -28,7 +28,6 @@ from stickystats.site.state.proofs import Proofs
 from stickystats.site.state.restore import Restoration
 from stickystats.site.state.rosters import ROSTER_PREFIX, read_roster
 from stickystats.site.state.settings import TOTAL_SETTING, list_changed_settings, record_changes
-from stickystats.site.state.standing_approval import can_pin_roster, record_manual_approval
 
 PUBLICATION_ID_BYTES = 8
 OBSOLETE_PUBLICATION = (
@@ -77,7 +76,6 @@ class Administration:
         self._records = records
         self._audit = audit
         self._site_name = site_name
-        self._get_roster = partial(read_roster, records)
         self.loaded_members = [get_member(site_name, item) for item in list_key_generations(keys)]
         self._proofs = Proofs(keys.noise_key)
         self.restoration = Restoration(state, records, audit, ledger, self._proofs)
@@ -125,7 +123,8 @@ class Administration:
             case commands.SetBudget():
                 kind, detail = "set_budget", self._set_budget(dataset, command)
             case commands.UpdatePolicy():
-                dataset.policy = update_policy(dataset, command, self._get_roster)
+                get_roster = partial(read_roster, self._records)
+                dataset.policy = update_policy(dataset, command, get_roster)
                 dataset.has_unconfirmed_roster &= command.confirmed_roster_id is None
                 kind, detail = "set_policy", describe_policy(dataset.policy)
             case commands.PublishSnapshot():
@@ -150,26 +149,6 @@ class Administration:
             record_changes(self._state, dataset, list_changed_settings(command))
         elif isinstance(command, commands.SetBudget):
             record_changes(self._state, dataset, [TOTAL_SETTING])
-        elif isinstance(command, commands.PinRoster) and not command.is_restored:
-            record_manual_approval(self._state, command.roster, self._get_roster)
-
-    def can_pin_offered_roster(self, roster: Roster) -> bool:
-        dataset = self._state.datasets.get(roster.dataset)
-        return (
-            dataset is not None
-            and can_pin_roster(dataset, roster, self._get_roster)
-            and not set(roster.members).isdisjoint(self.list_accepted_members())
-        )
-
-    def pin_offered_roster(self, roster: Roster) -> None:
-        if not self.can_pin_offered_roster(roster):
-            return
-        dataset = self.get_dataset(roster.dataset)
-        approved_id = dataset.policy.approved_roster_id or b""
-        omitted = sorted(set(self._get_roster(approved_id).site_names) - set(roster.site_names))
-        detail = self._pin_roster(dataset, commands.PinRoster(roster.dataset, roster))
-        detail += f"; omits {', '.join(omitted) or 'no site'} of roster {approved_id.hex()}"
-        self._audit.append_steward_event("standing_approval", roster.dataset, detail)
 
     def unpin_rosters(self, dataset: Dataset, entry: commands.UnpinRosters) -> None:
         retained = {

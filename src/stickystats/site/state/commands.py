@@ -166,7 +166,6 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
-    max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -335,12 +334,6 @@ class RecordHour(Entry, frozen=True, tag=51):
     """The leader has measured another hour on its monotonic clock."""
 
 
-class PinOfferedRoster(Entry, frozen=True, tag=83):
-    """It has no effect unless the standing approval covers `roster`."""
-
-    roster: Roster
-
-
 class UnpinRosters(Entry, frozen=True, tag=8):
     dataset: str
     below_version: int
@@ -370,7 +363,6 @@ AnyEntry = (
     | ConfirmEvent
     | CheckCoordinator
     | RecordHour
-    | PinOfferedRoster
     | UnpinRosters
     | RaiseSparseFloor
 )

@@ -114,8 +114,6 @@ class SiteMachine:
             case commands.RecordHour():
                 for dataset in state.datasets.values():
                     dataset.measured_hours += 1
-            case commands.PinOfferedRoster() if self.is_serving:
-                self.administration.pin_offered_roster(entry.roster)
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
             case commands.AdoptRules() if entry.rules_version > state.rules_version:

@@ -15,7 +15,6 @@ from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import hash_fields
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
-from stickystats.site.state.standing_approval import replaces_approved_roster
 
 
 class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -30,7 +29,6 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     previous_roster: Roster | None = None
     previous_schema_count: int = 0
     is_transitional: bool = False  # The roster only finishes the releases in progress at a change.
-    is_optional: bool = False  # The site already serves the roster, under its standing approval.
 
     @property
     def digest(self) -> str:
@@ -86,11 +84,6 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
             for roster in rosters
             if get_roster_id(roster) not in pinned
         ]
-        if active_ids and replaces_approved_roster(dataset, rosters[0], machine.get_roster):
-            approved = machine.get_roster(dataset.policy.approved_roster_id or b"")
-            approvals.append(
-                Approval("roster", name, dataset.unit, rosters[0], (), approved, is_optional=True)
-            )
         if added_schemas := _list_added_schemas(dataset.schemas, offer.schemas):
             # The approved versions come from this site, so the difference shown is the real one.
             schemas, count = (*dataset.schemas, *added_schemas), len(dataset.schemas)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DatasetOffer, Policy
-from stickystats.protocol.roster import MAX_MEMBERS, Roster, get_roster_id
+from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.errors import quote_input, suggest_name
 from stickystats.query.events.form import list_input_names
 from stickystats.query.schema.event_tables import DATE_COLUMNS
@@ -43,7 +43,6 @@ def update_policy(
         tuple(sorted(blocked.union(policy.blocked_analysts) - unblocked)),
         policy.requires_purpose if command.requires_purpose is None else command.requires_purpose,
         *_update_pooled_setting(dataset, command, get_roster),
-        *_update_standing_approval(dataset, command, get_roster),
     )
 
 
@@ -76,11 +75,8 @@ def merge_policies(local: Policy, remote: Policy) -> Policy:
     """Return the policy after a rollback. It refuses all that `local` or `remote` refuses."""
     policies = (local, remote)
     period_days = [item.period_days for item in policies if item.period_cap is not None]
-    has_same_roster = local.approved_roster_id == remote.approved_roster_id
     return replace(
         restore_policy(local, remote),
-        max_dropped_sites=min(local.max_dropped_sites, remote.max_dropped_sites) * has_same_roster,
-        approved_roster_id=local.approved_roster_id if has_same_roster else None,
         is_paused=local.is_paused or remote.is_paused,
         statistic_cap=_select_lower_cap(local.statistic_cap, remote.statistic_cap),
         period_cap=_select_lower_cap(local.period_cap, remote.period_cap),
@@ -112,11 +108,6 @@ def describe_policy(policy: Policy) -> str:
             f"; pooled output if at most {policy.pooled_max_colluding} sites of roster "
             f"{policy.pooled_roster_id.hex()} collude"
         )
-    if policy.approved_roster_id is not None:
-        text += (
-            f"; standing approval to drop at most {policy.max_dropped_sites} sites of roster "
-            f"{policy.approved_roster_id.hex()}"
-        )
     return text
 
 
@@ -133,16 +124,12 @@ def select_pooled_roster(
     offered_ids = list(map(get_roster_id, offer.rosters if offer else ()))
     is_member = offered_ids and offered_ids[0] in dataset.roster_versions
     is_withdrawn = is_member and _get_newest_roster_id(dataset) not in offered_ids
-    if _refers_to_roster(command) and is_withdrawn:
+    if isinstance(command.pooled_max_colluding, int) and is_withdrawn:
         raise ValueError(
             "the coordinator no longer proposes the newest roster that you have approved; check "
             "`site roster`, and pass the id of the roster that you trust as --confirm-roster"
         )
     return command
-
-
-def _refers_to_roster(command: UpdatePolicy) -> bool:
-    return isinstance(command.pooled_max_colluding, int) or bool(command.max_dropped_sites)
 
 
 def _get_newest_roster_id(dataset: Dataset) -> bytes:
@@ -154,44 +141,14 @@ def _update_pooled_setting(
 ) -> tuple[int | None, bytes | None]:
     """A new number refers to the newest roster that the steward has approved."""
     max_colluding = command.pooled_max_colluding
-    if command.confirmed_roster_id is not None and not _refers_to_roster(command):
-        raise ValueError(
-            "--confirm-roster needs a number for --pooled-max-colluding or --max-dropped-sites"
-        )
+    if command.confirmed_roster_id is not None and not isinstance(max_colluding, int):
+        raise ValueError("--confirm-roster needs a number for --pooled-max-colluding")
     if max_colluding is None:
         return dataset.policy.pooled_max_colluding, dataset.policy.pooled_roster_id
     if max_colluding == "none":
         return None, None
     if dataset.unit != "rho":
         raise ValueError(f"pooled output needs a budget in rho, and this one is in {dataset.unit}")
-    roster_id = _select_trusted_roster(dataset, command, get_roster)
-    site_count = len(get_roster(roster_id).members)
-    if not 0 <= max_colluding < site_count:
-        raise ValueError(
-            f"the number of colluding sites must be 0 to {site_count - 1} on a roster of "
-            f"{site_count} sites, got {max_colluding}"
-        )
-    return max_colluding, roster_id
-
-
-def _update_standing_approval(
-    dataset: Dataset, command: UpdatePolicy, get_roster: Callable[[bytes], Roster]
-) -> tuple[int, bytes | None]:
-    policy, max_dropped = dataset.policy, command.max_dropped_sites
-    if not max_dropped:
-        return policy.max_dropped_sites if max_dropped is None else 0, policy.approved_roster_id
-    if not 0 < max_dropped < MAX_MEMBERS:
-        raise ValueError(f"--max-dropped-sites must be 0 to {MAX_MEMBERS - 1}, got {max_dropped}")
-    return max_dropped, _select_trusted_roster(dataset, command, get_roster)
-
-
-def _select_trusted_roster(
-    dataset: Dataset, command: UpdatePolicy, get_roster: Callable[[bytes], Roster]
-) -> bytes:
-    """A roster from a standing approval is selected only if the steward confirms its id."""
-    approved_id = dataset.policy.approved_roster_id
-    if approved_id is not None and command.confirmed_roster_id is None:
-        return approved_id
     roster_id = _get_newest_roster_id(dataset)
     # A confirmation clears `has_unconfirmed_roster`, so it must then be of the newest roster.
     allows_older = command.allows_older_roster and not dataset.has_unconfirmed_roster
@@ -201,7 +158,7 @@ def _select_trusted_roster(
         roster_id = confirmed_id
     if command.confirmed_roster_id is None and dataset.has_unconfirmed_roster:
         raise ValueError(
-            "a restore took the roster from the coordinator, and this setting trusts its keys; "
+            "a restore took the roster from the coordinator, and pooled output trusts its keys; "
             "get its id from another steward's `site roster`, and pass it as --confirm-roster"
         )
     if command.confirmed_roster_id not in (None, roster_id):
@@ -209,7 +166,13 @@ def _select_trusted_roster(
             "--confirm-roster is not the newest roster of this site; "
             "compare the fingerprints in `site roster` with the other stewards"
         )
-    return roster_id
+    site_count = len(get_roster(roster_id).members)
+    if not 0 <= max_colluding < site_count:
+        raise ValueError(
+            f"the number of colluding sites must be 0 to {site_count - 1} on a roster of "
+            f"{site_count} sites, got {max_colluding}"
+        )
+    return max_colluding, roster_id
 
 
 def _update_cap(cap: str | None, change: str | None) -> str | None:

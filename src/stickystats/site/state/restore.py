@@ -113,8 +113,6 @@ class Restoration:
                 )
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
-                # The same applies to the standing approval.
-                policy = replace(policy, max_dropped_sites=0, approved_roster_id=None)
                 self._set_policy(name, policy)
         state.coordinator_rollback_id, state.is_restore_unchecked = entry.rollback_id, False
 
@@ -270,8 +268,6 @@ class Restoration:
             self._audit.append_steward_event("set_budget", name, detail)
         if policy.pooled_roster_id and not find_roster(self._records, policy.pooled_roster_id):
             policy = replace(policy, pooled_max_colluding=None, pooled_roster_id=None)
-        if not find_roster(self._records, policy.approved_roster_id or b""):
-            policy = replace(policy, max_dropped_sites=0, approved_roster_id=None)
         self._set_policy(name, policy)
 
     def _set_policy(self, name: str, policy: Policy) -> None:

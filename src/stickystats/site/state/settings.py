@@ -16,7 +16,6 @@ from stickystats.site.state.model import Dataset, SiteState
 from stickystats.site.state.policy_update import merge_policies
 
 TOTAL_SETTING = "total"
-APPROVED_ROSTER_SETTING = "approved_roster_id"
 TIME_BYTES, HASH_BYTES = 6, 4  # The two parts of a change id.
 # Each name in these fields of `Policy` is a setting of its own.
 LIST_FIELDS = ("forbidden_columns", "blocked_analysts")
@@ -30,7 +29,6 @@ def list_changed_settings(command: UpdatePolicy) -> list[str]:
         *(field for field in fields if getattr(command, field, None) is not None),
         *(_get_list_setting("forbidden_columns", name) for name in columns),
         *(_get_list_setting("blocked_analysts", name) for name in analysts),
-        *([APPROVED_ROSTER_SETTING] if command.max_dropped_sites else []),
     ]
 
 

@@ -17,7 +17,6 @@ import {
 import { formatCount, formatId } from "../ui/format.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
-import { nameDerivedColumns } from "./names.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { ResultView } from "./result.js";
 import { verifyDocument } from "./verification.js";
@@ -48,8 +47,8 @@ async function waitForDocument(container, releaseId, signal) {
   const { heading, notice, outcome } = createPendingView(releaseId, signal);
   const path = `/v1/releases/${releaseId}?wait=${POLL_WAIT_S}`;
   for (;;) {
-    const { status, blob, missingSites } = await retryCall(() => callApi(path, { signal }), signal);
-    if (status === 200) return { blob, missingSites };
+    const { status, blob } = await retryCall(() => callApi(path, { signal }), signal);
+    if (status === 200) return blob;
     const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
     notice.textContent = `Waiting for ${sites}`;
     if (!container.contains(heading)) setChildren(container, heading, notice, outcome);
@@ -57,7 +56,7 @@ async function waitForDocument(container, releaseId, signal) {
 }
 
 function renderResult(release, index, description, signal) {
-  const result = nameDerivedColumns(release.statistics[index]);
+  const result = release.statistics[index];
   const fileName = `release-${formatId(release.id)}-${index + 1}.csv`;
   const download = createButton("Download CSV", async () =>
     downloadFile(fileName, await createCsv(result)),
@@ -136,9 +135,9 @@ export async function showRelease(container, context) {
   if (!/^[0-9a-f]{64}$/i.test(parameter)) {
     throw new Error("A release id has 64 hexadecimal digits.");
   }
-  let blob, missingSites;
+  let blob;
   try {
-    ({ blob, missingSites } = await waitForDocument(container, parameter, signal));
+    blob = await waitForDocument(container, parameter, signal);
   } catch (error) {
     if (error.status !== REFUSED_STATUS) throw error;
     // The operator can abandon a charged release, so the detail of that code states the cost.
@@ -168,8 +167,5 @@ export async function showRelease(container, context) {
   const results = page.releases[0].statistics.map(({ description }, index) =>
     renderResult(release, index, description, signal),
   );
-  const notices = missingSites
-    ? [createElement("p.notice.warning", {}, `Missing sites: ${missingSites}`)]
-    : [];
-  setChildren(container, heading, verdict, notices, results);
+  setChildren(container, heading, verdict, results);
 }

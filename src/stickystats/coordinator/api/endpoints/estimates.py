@@ -188,12 +188,10 @@ class EstimateHandlers:
             canonical = parsed.canonical
             dataset = self._backend.machine.registry.get_dataset(command.dataset)
             schema = get_request_schema(dataset.schemas, parsed.schema_version)
-            network_id = self._backend.machine.admission.resolve_network(command)
-            sites = self._backend.machine.archive.get_network(network_id).record.sites
             forecasts = await self._queues.run_job(
                 caller.name,
                 sum(map(len, canonical.definitions)),
-                partial(forecast_request, canonical, len(sites), schema),
+                partial(forecast_request, canonical, command.site_count, schema),
             )
             machine = self._backend.machine
             if not machine.admission.is_stale(command, machine.admission.resolve_network(command)):

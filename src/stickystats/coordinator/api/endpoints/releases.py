@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import defaultdict
-from functools import lru_cache
 
 import msgspec
 import zstandard
@@ -53,7 +52,6 @@ SUPERSESSION_POLL_INTERVAL_S = 0.05
 SITE_VIEW_TIMEOUT_S = 5.0
 SITE_VIEW_POLL_INTERVAL_S = 0.2
 CACHE_BYTES = 16 << 20
-MAX_CACHED_NETWORK_IDS = 16_384
 
 
 def _get_location(release_id: bytes) -> str:
@@ -68,6 +66,11 @@ def _parse_release_id(request: ApiRequest) -> bytes:
 
 def _is_small(stored: bytes) -> bool:
     return bool(stored) and zstandard.frame_content_size(stored) <= MAX_INLINE_DOCUMENT_BYTES
+
+
+def _create_document_response(caller: Caller, release_id: bytes, stored: bytes) -> ApiResponse:
+    analyst = None if caller.is_administrator else caller.name
+    return ApiResponse(200, {}, stored if _is_small(stored) else b"", release_id, analyst)
 
 
 class ReleaseHandlers:
@@ -85,7 +88,6 @@ class ReleaseHandlers:
         self._expanded_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # By analyst.
         self._shedder = LoadShedder(lambda: backend.machine, backend.is_network_up)
         self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)  # Of stored documents.
-        self._get_network_id = lru_cache(MAX_CACHED_NETWORK_IDS)(self._read_network_id)
 
     def get_routes(self) -> Routes:
         return {
@@ -145,22 +147,6 @@ class ReleaseHandlers:
             stored = archive.get_document(saved)
             self.cache.put(release_id, stored, len(stored))
         return stored
-
-    def _create_document_response(
-        self, caller: Caller, release_id: bytes, stored: bytes
-    ) -> ApiResponse:
-        analyst, headers = None if caller.is_administrator else caller.name, {}
-        registry = self._backend.machine.registry
-        if missing_sites := registry.list_missing_sites(self._get_network_id(release_id)):
-            headers["Missing-Sites"] = ", ".join(missing_sites)
-            headers["Access-Control-Expose-Headers"] = "Missing-Sites"
-        return ApiResponse(200, headers, stored if _is_small(stored) else b"", release_id, analyst)
-
-    def _read_network_id(self, release_id: bytes) -> bytes:
-        archive = self._backend.machine.archive
-        saved = archive.get_release(release_id)
-        assert isinstance(saved, Saved)
-        return archive.get_catalogue_entry(saved.number).network_snapshot_id
 
     async def _admit_first_time(
         self, caller: Caller, request: ApiRequest, key: str | None
@@ -316,7 +302,7 @@ class ReleaseHandlers:
         self, caller: Caller, release_id: bytes, deadline_s: float, is_poll: bool = False
     ) -> ApiResponse | Redirect:
         if (stored := self.cache.get(release_id)) is not None:
-            return self._create_document_response(caller, release_id, stored)
+            return _create_document_response(caller, release_id, stored)
         waiting_for: list[str] | None = None
         analyst = None if caller.is_administrator else caller.name
         while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
@@ -339,4 +325,4 @@ class ReleaseHandlers:
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)
-        return self._create_document_response(caller, release_id, stored)
+        return _create_document_response(caller, release_id, stored)

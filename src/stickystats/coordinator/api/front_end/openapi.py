@@ -24,11 +24,7 @@ from stickystats.coordinator.api.front_end.schemas import (
 )
 from stickystats.coordinator.api.front_end.server import convert_response
 from stickystats.coordinator.api.responses import PROBLEM_CONTENT_TYPE, create_json_response
-<<<<<<< ours
 from stickystats.protocol.concepts import MAX_CONCEPT_LIMIT, RELATIONS
-=======
-from stickystats.runtime.config import AXIS_INDEXES_HEADER
->>>>>>> theirs
 
 _ERROR_DESCRIPTIONS = {
     400: "`invalid_request`",
@@ -46,10 +42,6 @@ _ERROR_DESCRIPTIONS = {
 _OPEN_RELEASE_DESCRIPTIONS = {
     202: "Pending. The request is durable and finishes without the client.",
     308: "Superseded after a roster change.",
-}
-_AXIS_INDEXES = {
-    "description": "JSON: per statistic, the index in its `by` of each of the document's `axes`.",
-    "schema": STRING,
 }
 _STATUSES_BY_ROLE = {
     "anyone": (500,),
@@ -258,10 +250,6 @@ def _describe_operation(operation: _Operation) -> Schema:
         "204" if operation.result is None else "200": success,
         **{str(status): _describe_response(status) for status in sorted(statuses)},
     }
-    if operation.name == "createRelease":
-        for status in ("200", "202"):
-            headers = fields["responses"][status].setdefault("headers", {})
-            headers[AXIS_INDEXES_HEADER] = _AXIS_INDEXES
     return fields
 
 

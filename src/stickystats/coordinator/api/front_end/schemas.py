@@ -272,8 +272,6 @@ _NETWORK_SCHEMAS = {
                 forbidden_columns=_STRINGS,
                 pooled_max_colluding=_allow_null(INTEGER),
                 pooled_roster_id=_allow_null(ID),
-                max_dropped_sites=INTEGER,
-                approved_roster_id=_allow_null(ID),
                 blocked_analysts=_STRINGS,
                 requires_purpose=BOOLEAN,
             )

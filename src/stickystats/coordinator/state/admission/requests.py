@@ -114,7 +114,7 @@ class Admission:
             return False
         if self._lacks_restrictions(command, network_snapshot_id):
             return True
-        context = (command.schema_version, command.site_count or record.context[1])
+        context = (command.schema_version, command.site_count or len(record.sites))
         if context == record.context:
             return self._has_stale_mechanism(command, network_snapshot_id)
         statistic_ids = list(map(get_statistic_id, command.definitions))
