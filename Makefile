@@ -12,7 +12,7 @@ demo: $(VENV)/.installed
 	@exec $(BIN)/stickystats demo $(ARGS)
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist loadfile $(ARGS)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist loadfile --no-loadscope-reorder $(ARGS)
 
 lint: $(VENV)/.installed-dev
 	$(BIN)/ruff check .

@@ -9,6 +9,7 @@ EXTENSION_NAMES = [
     "stickystats.protocol._numbers",
     "stickystats.runtime._log_writer",
     "stickystats.protocol._packing",
+    "stickystats.protocol._edwards",
 ]
 COMPILE_ARGUMENTS = ["-std=gnu11", "-O3", "-Wall", "-Wextra"]
 
@@ -31,7 +32,7 @@ setup(
         Extension(
             "stickystats.store.events._events",
             sources=sorted(glob("src/stickystats/store/events/native/*.c")),
-            depends=sorted(glob("src/stickystats/store/*/native/*.h")),
+            depends=sorted(glob("src/stickystats/store/*/native/*.[ch]")),
             extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden", "-fwrapv"],
         ),
     ]

@@ -19,8 +19,12 @@ DESCRIPTIONS = {
     "scan": "the CPU time of one site's scan",
     "load": "the time to validate and build one site's rows",
     "timing": "whether any wait depends on one patient",
+    "timing.event_pairs": "the pairs of requests that detect a patient at max_events",
+    "timing.event_observer": "the same, by a request on another core",
+    "event_release": "the latency of PhenotypeLibrary cohorts on a whole network",
     "interfaces": "HTTP, the Python client and the command",
     "console": "the web console",
+    "vocabulary": "the build of 10 million concepts, and searches in them",
     "refusals": "the CPU time to accept or refuse a body of 1 MiB",
     "study_budget": "the privacy cost of the tutorial's study",
     "pooled": "pooled against per-site output: cost, coverage and latency",
@@ -30,7 +34,7 @@ DESCRIPTIONS = {
 def main() -> int | None:
     parser = argparse.ArgumentParser(
         "python -m benchmarks",
-        epilog="\n".join(f"  {name:14}{text}" for name, text in DESCRIPTIONS.items()),
+        epilog="\n".join(f"  {name:20}{text}" for name, text in DESCRIPTIONS.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("name", choices=DESCRIPTIONS, metavar="NAME", help="add --help after it")

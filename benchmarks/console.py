@@ -1,12 +1,15 @@
-"""Times the console on small and large releases: `python -m benchmarks console`."""
+"""Times the console's releases and its cohort builder: `python -m benchmarks console`."""
 
 import argparse
 import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from tests.console.cohort_page import add_concept, open_builder, read_estimates, run_analysis
 from tests.support.browser import EXECUTABLE_NAMES, download_file, sign_in, start_browser
+from tests.support.cohorts import start_clinical_network
 from tests.support.network import start_network
 from tests.support.pooled import set_max_colluding
 
@@ -62,6 +65,14 @@ def time_action(page, action, condition="true"):
     return page.evaluate(TIME_ACTION.replace("ACTION", action).replace("CONDITION", condition))
 
 
+def time_step(page, step):
+    """Unlike `time_action`, this includes Playwright's calls and polling."""
+    page.evaluate("longestStallMs = 0")
+    start_s = time.perf_counter()
+    step()
+    return [1000 * (time.perf_counter() - start_s), page.evaluate("longestStallMs")]
+
+
 def time_release(browser, url, token, release_id):
     """Return (duration, longest stall) in ms, by action."""
     with browser.new_context() as context:
@@ -76,11 +87,27 @@ def time_release(browser, url, token, release_id):
         if page.locator(".cells td button").count():
             action = "find('.cells td button').click()"
             timings["sites"] = time_action(page, action, "find('.sites table')")
-        page.evaluate("longestStallMs = 0")
-        start_s = time.perf_counter()
-        download_file(page, "Download CSV")
-        timings["CSV"] = [1000 * (time.perf_counter() - start_s), page.evaluate("longestStallMs")]
+        timings["CSV"] = time_step(page, lambda: download_file(page, "Download CSV"))
         return timings
+
+
+def time_cohort_builder(browser, network, margin):
+    """As `time_release`. A new `margin` makes the analyses first-time releases."""
+    with browser.new_context() as context:
+        page = context.new_page()
+        page.add_init_script(OBSERVE_STALLS)
+
+        def run_and_read(title):
+            run_analysis(page, title)
+            read_estimates(page, title)
+
+        steps = {
+            "sign in": lambda: open_builder(page, network, margin=margin),
+            "search": lambda: add_concept(page, "diclofenac", "diclofenac"),
+            "count": lambda: run_and_read("Count"),
+            "baseline": lambda: run_and_read("Baseline table"),
+        }
+        return {name: time_step(page, step) for name, step in steps.items()}
 
 
 def time_estimates(network):
@@ -101,7 +128,11 @@ def print_timings(browser, network, name):
     assert response.status == 200, response.body
     url, release_id = next(iter(network.urls.values())), response.json()["id"]
     runs = [time_release(browser, url, network.token, release_id) for _ in range(REPEAT_COUNT)]
-    print(f"{name} ({len(response.body) / 1e6:.2f} MB): median (worst) ms, longest stall ms")
+    print_runs(f"{name} ({len(response.body) / 1e6:.2f} MB)", runs)
+
+
+def print_runs(title, runs):
+    print(f"{title}: median (worst) ms, longest stall ms")
     for action in runs[0]:
         durations_ms, stalls_ms = zip(*(run[action] for run in runs), strict=True)
         median_ms = statistics.median(durations_ms)
@@ -123,3 +154,10 @@ def main():
         with start_browser(arguments.browser) as browser:
             for name in RELEASES:
                 print_timings(browser, network, name)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        start_clinical_network(Path(directory)) as network,
+        start_browser(arguments.browser) as browser,
+    ):
+        margins = [400 >> index for index in range(REPEAT_COUNT)]  # Close ones round to one cost.
+        print_runs("cohort builder", [time_cohort_builder(browser, network, m) for m in margins])

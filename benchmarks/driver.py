@@ -13,8 +13,9 @@ import resource
 import socket
 import ssl
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from multiprocessing.synchronize import Barrier
@@ -35,6 +36,8 @@ _RECONNECT_DELAY_S = 0.05
 _CONNECT_TIMEOUT_S = 2
 _KEEPALIVE_INTERVAL_S = 1
 _KEEPALIVE_PROBE_COUNT = 2
+_HEALTH_INTERVAL_S = 0.1
+_MAX_SILENCE_S = 0.7
 _START_TIMEOUT_S = 120
 _MAX_CLIENT_THREADS = 512
 
@@ -60,17 +63,22 @@ class Outcome:
     elapsed_s: float = math.inf  # From the due time to the final response, errors included.
     send_lag_s: float = 0.0  # From the due time until the driver started the call.
     reconnect_count: int = 0
-    document: bytes = b""
+    frame: bytes = b""  # The document, compressed: 300,000 of 40 sites have 16 GB otherwise.
     digest: bytes = b""
 
     @property
     def latency_s(self) -> float:
         return self.elapsed_s if self.status == PUBLISHED else math.inf
 
-    def record_document(self, document: bytes, keeps_document: bool) -> None:
+    @property
+    def document(self) -> bytes:
+        return zstandard.decompress(self.frame)
+
+    def record_document(self, document: bytes, keeps_document: bool, frame: bytes = b"") -> None:
         self.status, self.detail = PUBLISHED, ""
         self.digest = hashlib.sha256(document).digest()
-        self.document = document if keeps_document else b""
+        if keeps_document:
+            self.frame = frame or zstandard.compress(document, 1)
 
 
 @dataclass(frozen=True)
@@ -81,7 +89,9 @@ class DriverOptions:
     worker_count: int = 1
     max_in_flight: int | None = None  # None is open-loop.
     keep_documents: bool = True
+    uses_totals_view: bool = False  # Only without `uses_client`.
     uses_client: bool = False  # POST with each analyst's own `stickystats.Client`, on a thread.
+    checks_health: bool = False  # Without `uses_client`: avoid a silent coordinator.
     start_unix_time_s: float | None = None  # Of due time 0. None is as soon as possible.
 
 
@@ -110,6 +120,52 @@ def run_calls(
             action()
         slices = [future.result() for future in futures]
     return [slices[index % worker_count][index // worker_count] for index in range(len(calls))]
+
+
+class _HealthChecks:
+    """As a load balancer does, ends the calls to a coordinator that has gone silent.
+
+    Silence is relative to the other coordinators, and any response ends it. A fixed timeout on the
+    checks would fail in an overload too, and the reconnections would then sustain that overload.
+    """
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self._response_times_s = dict.fromkeys(urls, time.monotonic())
+        self._silent_urls: set[str] = set()
+        self._timeouts: dict[asyncio.Timeout, str] = {}  # Of the open calls, with their URLs.
+
+    async def run_checks(self, session: aiohttp.ClientSession) -> None:
+        times_s = self._response_times_s
+        async with asyncio.TaskGroup() as tasks:
+            for url in times_s:
+                tasks.create_task(self._poll_url(session, url))
+            while True:
+                await asyncio.sleep(_HEALTH_INTERVAL_S)
+                min_time_s = max(times_s.values()) - _MAX_SILENCE_S
+                self._silent_urls = {url for url in times_s if times_s[url] < min_time_s}
+                for timeout, url in self._timeouts.items():
+                    if url in self._silent_urls and not timeout.expired():
+                        timeout.reschedule(0)
+
+    async def _poll_url(self, session: aiohttp.ClientSession, url: str) -> None:
+        while True:
+            with suppress(aiohttp.ClientError, TimeoutError):
+                await _get_health(session, url)
+                self._response_times_s[url] = time.monotonic()
+            await asyncio.sleep(_HEALTH_INTERVAL_S)
+
+    @asynccontextmanager
+    async def watch_call(self, url: str) -> AsyncIterator[None]:
+        """Raise TimeoutError once `url` is silent."""
+        if url in self._silent_urls:
+            raise TimeoutError(f"{url} has been silent for {_MAX_SILENCE_S} s")
+        async with asyncio.timeout(None) as timeout:
+            self._timeouts[timeout] = url
+            try:
+                yield
+            finally:
+                del self._timeouts[timeout]
+        self._response_times_s[url] = time.monotonic()
 
 
 _start_barrier: Barrier
@@ -148,10 +204,11 @@ async def _drive_calls(
         auto_decompress=False,
     ) as session:
         await _open_connections(session, options.urls)
-        send_call = (
-            _start_client(options) if options.uses_client else partial(_send_call, session, options)
-        )
+        client_call = _start_client(options) if options.uses_client else None
         _start_barrier.wait(_START_TIMEOUT_S)
+        health = _HealthChecks(options.urls)
+        send_call = client_call or partial(_send_call, session, options, health)
+        checks = asyncio.create_task(health.run_checks(session)) if options.checks_health else None
         start_time_s = time.monotonic()
         try:
             async with asyncio.timeout(deadline_s), asyncio.TaskGroup() as tasks:
@@ -164,6 +221,8 @@ async def _drive_calls(
                     task.add_done_callback(lambda _: in_flight.release())
         except TimeoutError:
             pass  # The outcomes of the cancelled calls remain UNFINISHED.
+        if checks:
+            checks.cancel()
     return outcomes
 
 
@@ -177,11 +236,14 @@ def _create_socket(address_info: tuple[Any, ...]) -> socket.socket:
     return connection
 
 
-async def _open_connections(session: aiohttp.ClientSession, urls: Sequence[str]) -> None:
-    async def get_health(url: str) -> None:
-        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(2)) as response:
-            await response.read()
+async def _get_health(session: aiohttp.ClientSession, url: str) -> None:
+    timeout = aiohttp.ClientTimeout(_CONNECT_TIMEOUT_S)
+    async with session.get(f"{url}/healthz", timeout=timeout) as response:
+        await response.read()
 
+
+async def _open_connections(session: aiohttp.ClientSession, urls: Sequence[str]) -> None:
+    get_health = partial(_get_health, session)
     # A coordinator may be down; _send_call fails over to the next one.
     await asyncio.gather(*map(get_health, [*urls] * _WARM_CONNECTION_COUNT), return_exceptions=True)
 
@@ -189,6 +251,7 @@ async def _open_connections(session: aiohttp.ClientSession, urls: Sequence[str])
 async def _send_call(
     session: aiohttp.ClientSession,
     options: DriverOptions,
+    health: _HealthChecks,
     call: Call,
     outcome: Outcome,
     due_time_s: float,
@@ -197,20 +260,20 @@ async def _send_call(
     outcome.send_lag_s = time.monotonic() - due_time_s
     headers = {"Authorization": f"Bearer {call.token}", "Content-Type": "application/json"}
     release_id = call.release_id
+    query = f"wait={_WAIT_S}{'&view=totals' if options.uses_totals_view else ''}"
     while True:
         url = options.urls[(call.url_index + outcome.reconnect_count) % len(options.urls)]
-        if release_id:
-            exchange = session.get(
-                f"{url}/v1/releases/{release_id}?wait={_WAIT_S}", headers=headers
-            )
-        else:
-            exchange = session.post(
-                f"{url}/v1/releases?wait={_WAIT_S}", data=call.body, headers=headers
-            )
+        method, path, data = (
+            ("GET", f"/{release_id}", None) if release_id else ("POST", "", call.body)
+        )
+        target = f"{url}/v1/releases{path}?{query}"
         try:
-            async with exchange as response:
+            async with (
+                health.watch_call(url),
+                session.request(method, target, data=data, headers=headers) as response,
+            ):
                 body = await response.read()
-        except aiohttp.ClientError as error:
+        except (aiohttp.ClientError, TimeoutError) as error:
             outcome.detail = repr(error)
             outcome.reconnect_count += 1
             if outcome.reconnect_count >= len(options.urls):
@@ -220,11 +283,12 @@ async def _send_call(
             break
         outcome.detail = body.decode()
         release_id = json.loads(body)["id"]
-    if response.headers.get("Content-Encoding") == "zstd":
-        body = await asyncio.to_thread(zstandard.decompress, body)
+    frame = body if response.headers.get("Content-Encoding") == "zstd" else b""
+    if frame:
+        body = await asyncio.to_thread(zstandard.decompress, frame)
     outcome.elapsed_s = time.monotonic() - due_time_s
     if response.status == 200:
-        outcome.record_document(body, options.keep_documents)
+        outcome.record_document(body, options.keep_documents, frame)
     else:
         is_problem = response.content_type == "application/problem+json"
         outcome.status = json.loads(body)["code"] if is_problem else f"http_{response.status}"

@@ -5,12 +5,13 @@ both ledgers, the audit chain and checkpoints. Each cohort is scanned once and r
 privacy costs, which the timed traffic never uses.
 """
 
+import fcntl
 import json
 import os
 import shutil
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing
 from functools import cache
 from hashlib import sha256
@@ -25,8 +26,8 @@ from benchmarks.workers import create_pool
 from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Entry
-from stickystats.consensus.overlay import Overlay
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.overlay import Overlay
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.coordinator.state.commands import Admit, Publish, Submission
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -39,9 +40,9 @@ from stickystats.protocol.state_format import encode_state
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling
 from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
-from stickystats.site.commit.requests import RequestValidator
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server.stores import StoreDirectory
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.commit.votes.requests import RequestValidator
+from stickystats.site.server.storage.stores import StoreDirectory
 from stickystats.site.state.commands import CommitAttempt, PrepareAttempt
 from stickystats.site.state.machine import SiteMachine
 
@@ -206,8 +207,12 @@ class _Producer:
         return _Release(sample, release_id, command, prepares, document)
 
 
-_get_producer = cache(_Producer)
-_get_group = cache(OfflineGroup)
+@cache
+def _open_once(create: Callable[..., Any], cluster_directory: Path, *arguments: str) -> Any:
+    """Call `create` under a lock: the last connection to close a database deletes its WAL."""
+    with (cluster_directory / "fill.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        return create(cluster_directory, *arguments)
 
 
 def _get_time_ms() -> int:
@@ -215,18 +220,18 @@ def _get_time_ms() -> int:
 
 
 def _create_releases(cluster_directory: Path, *arguments: Any) -> list[_Release]:
-    return _get_producer(cluster_directory).create_releases(*arguments)
+    return _open_once(_Producer, cluster_directory).create_releases(*arguments)
 
 
 def _apply_at_site(cluster_directory: Path, name: str, entries: list[PrepareAttempt]) -> None:
-    group = _get_group(cluster_directory, name)
+    group = _open_once(OfflineGroup, cluster_directory, name)
     for entry in entries:
         group.apply_entry(entry)
         group.apply_entry(CommitAttempt(entry.time_ms, DATASET, entry.attempt))
 
 
 def _finish_site(cluster_directory: Path, name: str) -> None:
-    _get_group(cluster_directory, name).finish()
+    _open_once(OfflineGroup, cluster_directory, name).finish()
 
 
 def _generate_batches(

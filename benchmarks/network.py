@@ -28,6 +28,7 @@ from benchmarks.checks.answers import check_answers
 from benchmarks.checks.ledgers import check_ledgers, wait_for_settled_budgets
 from benchmarks.deployment import Deployment
 from benchmarks.report import Report, format_line, log
+from benchmarks.round_trips import add_round_trips
 from benchmarks.session import Session
 from benchmarks.traffic import SHAPE_PERCENTAGES
 from benchmarks.workers import CORE_COUNT
@@ -63,6 +64,7 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
         add(f"--{name.replace('_', '-')}", type=type(default), help=f"(default: {default})")
     add("--directory", type=Path, help="keep the network and the oracle's files here, for reuse")
     add("--keep-running", action="store_true", help="with --directory: do not stop the replicas")
+    add("--round-trips-ms", type=float, nargs="+", default=[], help="of the sites, in rotation")
     add("--client-config", type=Path, help="use the running network of this client.toml")
     add("--publish", action="store_true", help="with --client-config: publish the sites first")
     add("--publish-jobs", type=int, default=max(CORE_COUNT // 3, 1), help="concurrent publishes")
@@ -87,6 +89,8 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     if options.keep_running and not options.directory:
         parser.error("--keep-running requires --directory")
+    if options.round_trips_ms and (options.keep_running or options.client_config):
+        parser.error("--round-trips-ms excludes --keep-running and --client-config")
     if options.export_values and options.export_values.exists():
         parser.error(f"--export-values {options.export_values} already exists")
     return options
@@ -120,6 +124,7 @@ def open_session(options: argparse.Namespace, cleanup: ExitStack) -> Session:
     if is_local:
         log(f"starting {options.sites} sites in {options.directory}")
         build.initialize_network(deployment, options)
+        add_round_trips(deployment.cluster_directory, options.round_trips_ms, cleanup)
         if not options.keep_running:
             cleanup.callback(run_uninterrupted, remove_witnesses, deployment.cluster_directory)
             cleanup.callback(run_uninterrupted, deployment.run_cluster_command, "down")

@@ -22,10 +22,11 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
@@ -100,10 +101,13 @@ class Router:
 
     def start_node(self, node: Node) -> None:
         """Start the replica in its machine's namespace."""
-        if node.host not in self._executors:
-            self._executors[node.host] = ThreadPoolExecutor(1)
-            self._executors[node.host].submit(self.enter_namespace, node.host).result()
-        self._executors[node.host].submit(spawn_node, node).result()
+        self.run_on_host(node.host, partial(spawn_node, node))
+
+    def run_on_host(self, host: str, function: Callable[[], object]) -> None:
+        if host not in self._executors:
+            self._executors[host] = ThreadPoolExecutor(1)
+            self._executors[host].submit(self.enter_namespace, host).result()
+        self._executors[host].submit(function).result()
 
     def forward_packets(self) -> None:
         queue: list[tuple[float, int, int, bytes]] = []

@@ -2,17 +2,19 @@
 
     python -m benchmarks publish CLUSTER --host HOST --rows 2000000:20000000
 
-Run it on every host at once, and then benchmarks.network with --client-config.
+Run it on every host at once, and then benchmarks.network with --client-config. Each replica's host
+keeps the site's source in CLUSTER/sources, since releases wait for a host that has the only copy.
 """
 
 import argparse
 import sys
-import tempfile
+from itertools import repeat
 from pathlib import Path
 
 from benchmarks.build import NETWORK_DEFAULTS, get_site_sources, publish_site
 from benchmarks.deployment import Deployment
 from benchmarks.report import log
+from benchmarks.sources import Source
 from benchmarks.workers import CORE_COUNT, create_pool
 from stickystats.cluster.monitoring.status import list_nodes
 
@@ -40,16 +42,16 @@ def main() -> None:
     deployment = Deployment(options.executable, options.directory / "client.toml", is_local=False)
     sources = get_site_sources(deployment, options.rows)
     nodes = list_nodes(options.directory)
-    assignments = assign_sites(
-        {name: [node.host for node in nodes if node.config.group == name] for name in sources},
-        {name: source.row_count for name, source in sources.items()},
-    )
-    with (
-        tempfile.TemporaryDirectory(prefix="stickystats-sources-") as directory,
-        create_pool(options.jobs) as pool,
-    ):
+    site_hosts = {
+        name: [node.host for node in nodes if node.config.group == name] for name in sources
+    }
+    assignments = assign_sites(site_hosts, {name: it.row_count for name, it in sources.items()})
+    directory = options.directory.resolve() / "sources"
+    with create_pool(options.jobs) as pool:
+        local_sources = [sources[name] for name in assignments if options.host in site_hosts[name]]
+        list(pool.map(Source.ensure_file, local_sources, repeat(directory)))
         futures = {
-            name: pool.submit(publish_site, deployment, name, sources[name], Path(directory), False)
+            name: pool.submit(publish_site, deployment, name, sources[name], directory, True)
             for name, host in assignments.items()
             if host == options.host
         }

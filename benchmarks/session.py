@@ -1,10 +1,13 @@
 """One benchmark run: the interface that scenarios use, and the record that the checks read."""
 
+import hashlib
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
+
+import zstandard
 
 from benchmarks.build import State
 from benchmarks.deployment import Deployment
@@ -13,6 +16,7 @@ from benchmarks.report import Report, get_percentile, log, summarize_outcomes
 from benchmarks.traffic import SHAPE_PERCENTAGES, Request, Traffic, sample_arrival_times
 from benchmarks.usage import read_cpu_seconds
 from benchmarks.workers import CORE_COUNT
+from stickystats.protocol.totals import extract_totals
 
 # After these errors a request has certainly cost nothing, which the ledger check verifies.
 _FINAL_ERRORS = {"rate_limited", "budget_exceeded", "quota_exceeded", "data_drift", "site_policy"}
@@ -25,9 +29,13 @@ _DOCUMENTS_PER_S_PER_WORKER = 100  # A kept document costs new memory, and 1 in 
 @dataclass(frozen=True)
 class Release:
     request: Request
-    document: bytes
+    frame: bytes  # As in `Outcome`.
     digest: bytes
     url_index: int
+
+    @property
+    def document(self) -> bytes:
+        return zstandard.decompress(self.frame)
 
 
 @dataclass(frozen=True)
@@ -116,6 +124,8 @@ class Session:
         load = self.time_requests(name, requests, due_times_s, events, **driver_options)
         calls = self._create_calls(requests, due_times_s)
         outcomes = list(load.outcomes)
+        if driver_options.get("uses_totals_view"):
+            self._replace_totals_views(calls, outcomes)
         # An untimed retry completes a request that may have been admitted. Thus every charge has
         # a document, and no backlog remains for the next phase.
         open_indexes = [
@@ -131,11 +141,23 @@ class Session:
                 outcomes[index] = outcome
         for request, call, outcome in zip(requests, calls, outcomes, strict=True):
             if outcome.status == PUBLISHED:
-                release = Release(request, outcome.document, outcome.digest, call.url_index)
+                release = Release(request, outcome.frame, outcome.digest, call.url_index)
                 self.releases.append(release)
             elif outcome.status != "rate_limited":
                 self.failures.append(f"{name} {request.shape}: {outcome.status} {outcome.detail}")
         return load
+
+    def _replace_totals_views(self, calls: Sequence[Call], outcomes: list[Outcome]) -> None:
+        """Read the full document of each published outcome, and check the view against it."""
+        indexes = [index for index, outcome in enumerate(outcomes) if outcome.status == PUBLISHED]
+        full_outcomes = self.run_untimed_calls([calls[index] for index in indexes], True)
+        for index, outcome in zip(indexes, full_outcomes, strict=True):
+            view_digest, outcomes[index] = outcomes[index].digest, outcome
+            if outcome.status != PUBLISHED:
+                continue
+            if hashlib.sha256(extract_totals(outcome.document)).digest() != view_digest:
+                body = calls[index].body[:300]
+                self.failures.append(f"the totals view differs from the document of {body!r}")
 
     def time_requests(
         self,

@@ -55,3 +55,17 @@ port does.
 
 **Wrong guess.** The language as specified seemed sufficient, since a prototype had matched all but one of the library.
 It could not change an event's start, which three of Circe's constructs do, so `FROM` was added.
+
+## On a running network
+
+    python -m tests.atlas.network LIBRARY/inst/cohorts --sql-directory LIBRARY/inst/sql/sql_server --persons 200
+
+The comparison above bypasses the loader, the vocabulary file and the commit. This one publishes each definition's data with
+`--omop`, and compares one release without noise with Circe's persons, eras, and sums of first starts and last ends. All
+553 are equal; 13 cohorts are empty. It sets `max_events` to 2,000, and deletes tied persons and events that end before
+they start. Six definitions first failed in the generator, which made an empty vocabulary or ids above 32 bits.
+All 553 were equal again at `01045cbe`, after the kernels' rewrite, and at `630e723f`, after visits moved into the partitions.
+
+**A charged zero.** An export without `provider`, `care_site` or `visit_occurrence` loaded the columns that come from them
+as null, so a criterion on them matched nobody. Stopping such a load would have refused most exports, for three columns
+that few definitions read. The snapshot now records them as missing, as it does tables, and its fingerprint covers that.

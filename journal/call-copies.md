@@ -43,3 +43,29 @@ alternately.
 | Time that the CPUs waited for the host's, s | 146, 14, 15 | 11, 6, 29 |
 
 The CPU times do not overlap. The latencies do, and follow the host's contention.
+
+## A third copy only after late replies, in 0.7.0
+
+At 14 releases a second over emulated round trips of 20, 50 and 80 ms, 27 of 40 sites got three copies, on paths that lost
+no packet. The limit changed every 2 s in one run on a quiet 32-core machine, with 0.5% of the copies failing.
+
+| Most copies | Releases | p50, ms | p99, ms | The leader's fan-out of a commit, ms |
+|---|---|---|---|---|
+| 3 | 262 | 220.7 | 267 | 3.5 |
+| 2 | 234 | 216.1 | 258 | 2.6 |
+| 1 | 238 | 219.1 | 385 | 1.7 |
+
+So a distant site now gets its third copy only for 100 calls after a late reply, and while one of its replicas has answered
+none of the last five calls. A reply is late if it follows the first one to its call by half a round trip. A failed copy has
+no reply, so it does not count. By arithmetic, two copies are both blocked in over 0.5% of the releases once 1.4% of the replies
+are late. At that share, 100 calls pass without a late reply with a probability of 6%.
+
+With real TCP and 0.5% loss, both rules ran at the same time on 8 cores of a busy machine, whose delays hide small differences:
+`partitions --sites 13 --loss-percent 0.5 --cases none --seconds 30`, with percentiles added to its report.
+
+| 387 requests per run | Always three | After late replies |
+|---|---|---|
+| p50, ms | 273, 249, 322 | 271, 258, 301 |
+| p99, ms | 433, 439, 380 | 422, 368, 425 |
+
+The kernel's count of retransmissions was rejected as the signal: it covers one direction, and relays hold the sockets.

@@ -78,7 +78,7 @@ round trips. On an emulated 80 ms path the slowest request took 0.8 to 1.3 s, wh
 ## The whole fault schedule
 
 One run of each version, on different sets of machines, so the comparison did not alternate. The figures
-of `c776264` by fault are in [docs/performance.md](../docs/performance.md#reference-network).
+of `c776264` by fault are in [earlier-figures.md](earlier-figures.md#reference-network).
 
 | p50 / p99, ms | 0.3.0 | `c776264` | Target |
 |---|---|---|---|
@@ -110,3 +110,98 @@ second. Each fault hit its leader for 8 s.
 | Stopped for 140 ms of every 150 | 75 | 147 |
 | Paused | 6 | 2,008 |
 | Killed | 10 | 2,229 |
+
+## The rules in 0.7.0
+
+### Committing an entry
+
+A leader sends an entry before its own sync ends, and any majority commits it, even one without the
+leader. A site's leader measures how long each replica takes to make an entry durable, and sends entries at
+once only to the fastest majority. The others get them with the next heartbeat, every 200 ms, or when an entry
+is still uncommitted after 10 ms. For example, if one follower takes 3 ms and the other 8 ms, the leader uses
+the first. If the leader's own disk is the slowest of the three, it uses both followers.
+
+### Replacing a slow leader
+
+A release waits for the slowest of all leaders. Each group therefore compares its leader with its
+followers while it has work, which means for 3 s after each entry. The replicas exchange probes, through
+the same connections and event loops as the log, and each computes a *score* for every replica: the
+delay in milliseconds if that replica led. A score is the sum of five terms.
+
+| Term | What it measures |
+|---|---|
+| `link` | The round trip to the nearest majority of the group. A delayed or full link raises it, and so does a process that is paused for part of the time. |
+| `loss` | The share of TCP segments to the group that were lost, at 30 ms for each percent. |
+| `cpu` | The load, in threads per core. Up to three times the least loaded replica's is tolerated, and at least 3. Each further thread adds 20 ms, so a load of 5 beside idle peers scores 40 ms. |
+| `disk` | The duration of a sync of the log, up to 50 ms. |
+| `path` | The delay between the coordinator and a site, beyond three times that of the best peer. It is measured only after a replica of that site has answered late, and until the site's leader answers a ping promptly. |
+
+The leader's score has a *limit*: three times the best follower's score, plus 10 ms. The limit is higher
+if that follower's machine is over half loaded.
+
+One slow probe proves nothing, so every replica keeps a running sum. At each probe it adds the amount by
+which the leader exceeds the limit, at most 100 ms, or subtracts the amount by which the leader is under
+it. When the sum reaches 300 ms, the leader transfers its leadership. The followers start an election at
+the same point, in case the leader is too slow to act. They also do so when the leader has been silent
+for 130 ms plus their own limit, which is about 150 ms in all on a LAN.
+
+For example, suppose that a leader's machine starts to delay its packets by 100 ms. Its `link` becomes
+100 ms, while its followers still reach each other in 1 ms and sync in 1 ms. The limit is 16 ms, so the
+fourth probe completes the sum, and another replica leads about 0.4 s after the fault began.
+
+The coordinator sends probes every 50 ms. To save CPU time, a site sends them only with the heartbeat,
+every 200 ms, and its leader sends one follower a keepalive whenever that follower has had no message for
+50 ms. Any replica can switch the site to 50 ms, and does so while the leader looks slow, a keepalive is
+missing, segments are lost or a [drift check](../docs/steward.md#keep-the-source-unchanged) is late. An idle group
+sends only heartbeats, and replaces a silent leader after 0.85 to 1.1 s. A closed connection starts an
+election at once.
+
+The same scores mark a follower as *slow*. A leader gives no scans, calls or documents to a slow follower,
+and waits only 40 ms for its drift check if another machine has checked the same files.
+
+A leader whose log write or checkpoint has blocked it for 5 s hands over whatever the scores, if its followers
+commit without it.
+
+None of this affects safety, because only an ordinary Raft election changes the leader.
+
+#### What does not change the leader
+
+- **Overload.** A leader's own work would follow it to any successor. So the time that its process runs
+  or waits for a core is subtracted from `link`, `disk` and `path`, and so is the time that its entries
+  would take at 20 Mbit/s, or its traffic with other groups at 100 Mbit/s. Its own work also reduces
+  `loss` and extends the timeouts. While a burst blocks its event loop, a watchdog thread tells the
+  followers that it is busy.
+- **Slowness that follows the leadership.** For 5 s after a slow leader is replaced, its successor's limit
+  is higher by three times the predecessor's score, plus 150 ms. That limit stays for as long as the
+  predecessor has recovered and the successor is about as slow as it was, since the cause is then the load.
+  So a load that the measurements above do not explain moves the leadership once, and not again.
+- **A congested coordinator.** It reports no path to a site as faster than its own backlog, so its uneven
+  delays do not move that site's leader.
+- **A shared machine.** Replicas that run on the same cores are given the same CPU load. Above two threads
+  per core, the election timeout grows with that load, up to fivefold.
+- **Distance.** Limits and timeouts grow with the followers' own round trips.
+
+A replica is not chosen as a successor while it is recovering, lacks its stores, or led within the last 5 s.
+
+#### Spreading leaders over machines
+
+A hash of the replicas' names makes one of them *preferred*, so groups that share three machines spread
+their leaders over all three. The preferred replica wins ties in an election. A site's leadership returns
+to it after it has been healthy through 60 s of work, or at once after a restart of the whole site.
+
+### Connections
+
+Connections use BBR where the kernel allows it, because CUBIC shrinks its window between large replies.
+Within 30 s of connecting, a site sends 128 KiB of padding, so that its first large reply needs no slow
+start. Every 8 s, a connection without a backlog restarts BBR, which would otherwise limit it to four
+segments per round trip for a moment. A 60 KB reply then adds about 4 ms on an 80 ms path, so the small
+replies behind it hardly wait.
+
+A coordinator replica sends each site replica a keepalive every 5 s. After 15 to 20 s of silence the site dials
+again, since a proxy can hide a lost connection from TCP. A relay that is silent for as long is replaced.
+
+### What the simulators run
+
+Both simulators run all of `consensus/`, with delayed, throttled and loaded machines among their faults.
+They do not run the kernel's measurements (`runtime/sensors.py`), the watchdog or TCP.
+`python -m benchmarks partitions` runs those, over an emulated WAN on one machine.

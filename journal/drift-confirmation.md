@@ -47,6 +47,19 @@ Mistakes on the way:
 - The first version asked a host only if the applied state listed it, which skipped it between the
   proposal of that entry and its application. Found by reading, while writing the simulator's part.
 
+## A cut link to the only holder
+
+A leader keeps its quorum through the third replica, so nothing replaced it, and its votes waited for as long as the link
+was cut. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Transfer the leadership | The leader cannot tell a cut link from a dead holder without asking the others, and the choice of leader could move it back. |
+| Try each route in turn | A dead holder would count as unreachable after 4 s instead of 2, and as much later would shared storage replace its check. |
+| **Forward the check through the other replicas, concurrently** | Chosen. It starts when the direct call fails or has taken 0.25 s, and at once while the forwarded result is the first. |
+
+Without the forwarding, the test in `tests/faults/test_source_holders.py` got no release in 60 s.
+
 ## Mapped writes
 
 `fdatasync` on a read-only descriptor before each hash makes the pages clean, so the next mapped write

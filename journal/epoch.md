@@ -86,3 +86,12 @@ epoch and the repair were both in place. Paths without a package are in `coordin
 | Ordinary files that held parts of these | `state/{admission,ledger,registry,machine,model,commands}`, `commit/{coordinator,driver}` | 3,693 | 3,430 |
 | Current code | | 8,062 | 7,362 |
 | Replay and upgrade | `state/upgrade`, `state/legacy/` | 22 | 1,181 |
+
+The fixes of overlapping rollbacks added to that count. At the end of 0.7.0 the first four rows are 672, 1,818,
+1,480 and 404 lines, or 4,374 against 4,369 in 0.6.0. With 1,219 lines of replay, the total is 5,593 against 4,391. The goal was stated
+against 4,933 lines, whose list of files was not recorded. It is missed by either baseline. `vulture` and a search for
+duplicates found nothing to delete in these files.
+
+`coordinator/recovery/` has 1,888 of those lines. An import contract allows two importers: the module that assembles a replica, and
+the command that restores a backup. A site's restore is not in that package. It is in `site/` and `steward/`, whose
+ordinary code imports it.

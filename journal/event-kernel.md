@@ -43,14 +43,8 @@ median cohort's delay has a mean of 1.8 s: scheme 1 misses the latency target of
 - The guessed nanoseconds per kernel were up to 1.73 times too low. A unit now counts 2 ns. The weights are not fitted one by one.
 - Sort keys took their range from the column's bounds, which a code lacks. The property tests found it.
 
-## Next steps
-
-1. Scheme 2 of the timing defence, or the latency target stays out of reach.
-2. Unpack with vector instructions, use 32-bit registers where the bounds allow, and fuse the read with the reduction.
-3. Merge the runs, which are sorted already, instead of sorting them. Interleave the binary searches.
-4. Index `source_code`: a condition on it scans the whole table.
-5. Count basic blocks as `test_counted_work.py` does, and add probes to `benchmarks/timing`.
+[event-speed.md](event-speed.md) replaces these kernels and figures.
 
 A bound on memory in a rotation needs checksums per table or range of blocks, so that a replica can load and verify
 a part of a store. Replicas must then swap one at a time, while another one serves. The writer also holds a
-table's runs twice, at 16 bytes each, outside `--memory-limit`.
+table's runs twice, at 16 bytes each, outside `--memory-limit`; [event-loading.md](event-loading.md#the-memory-limit) fixes that.

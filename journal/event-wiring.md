@@ -44,3 +44,8 @@ A release that is read by id calls those axes `case_a` and `case_b`, not `case` 
 would silently swap exposure and outcome for about half of all requests.
 
 The console hashed `JSON.stringify(definition)`. A graph can hold integers above 2^53, so it now hashes the exact text.
+
+## The first working commit
+
+`98079153` is the first commit at which events worked from end to end, on a running cluster and against the reference
+evaluator. The work on speed in [event-speed.md](event-speed.md) came after it.

@@ -668,3 +668,35 @@ A model that wrote none of the first six changes reviewed them.
 | The planted bug `reply_width_depends_on_values` appends a byte. | Yes. Replies no longer have widths, and a difference of one byte is harder to detect. |
 | `tests.faults.upgrade` also starts from 0.4.0, without the quota bounds for 0.3.0. The final audits use up to 32 processes. | The checker's own changes. They remove no assertion. |
 | `is_lost` accepts an earlier refusal. | The checker's own change. Another model narrowed it after BA: it now also requires a POST that got no document. |
+
+## What a fault run covers
+
+`tests.faults.run` records every call and every steward action, samples the ledgers, and checks
+the record. Each value is compared with DuckDB's on the snapshot that its document names. At the end,
+each site is reconciled draw by draw, and its audit chain is verified on every replica. A group's
+replicas must hold the same records, and the stores of exactly the snapshots that are not retired.
+`tests/faults/test_run.py` shows that each check rejects a doctored record.
+
+| Part | Content |
+|---|---|
+| Analysts, open-loop, through every coordinator | First-time, repeated, reworded, racing, abandoned and cancelled requests; shared draws; idempotency keys; pinned snapshots; tight quotas, explicit and default; heavy releases; pooled releases; bursts; statistics whose noise is below one row; large bodies with syntax errors; estimates; totals views; event cohorts (`--events`); compressed responses; replaced, revoked and expired tokens; the Python client, with its hedged requests |
+| Stewards and operator (`--actions`) | Rotation, also of large stores (`--extra-rows`); retirement, withdrawal, drift, policies, changes of t, budgets lowered to what is spent; sites that join, are dropped, replaced and returned, with and without standing approvals |
+| Faults (`--faults`), in two groups at once | SIGKILL, SIGTERM, SIGSTOP and reboot, of a replica or a group; a replica that runs for only a small part of the time; killed and paused front ends and workers; leaders cut off in turn; a site cut off from the coordinator; a group's power cut, which loses unsynced writes if run as root; a lost coordinator location; a dead site's drop and return; new site keys; an empty or old data directory; a damaged log, database or store; a full disk; every disk of a site replaced in turn; a source that changes during a partition, or before its machine fails; the loss of one of an entry's two copies; a site's rollback, or its restore from a backup; the coordinator's rollback past a roster change, never during a site's rollback or reboot; 0.5% of site calls failing |
+| With `--long-faults`, `--margins` and `--named-cohorts` | The whole directory of the coordinator, of a site or of both, restored from backup files; a group that grows; a proxy that closes its tunnels; margins and the default margin across outages; cohorts that are saved and requested by name |
+
+For a network on other machines, create it with the schema
+`src/stickystats/demo/patients.schema.toml` and a budget in `rho`, start it, and inject faults
+yourself while this runs. It invites two more sites on its own machine, for drift and `--faults`.
+
+```sh
+python -m tests.faults.run --cluster DIR --duration 200
+python -m tests.faults.remote --help         # meanwhile, slow the other machines and change their sources
+python -m tests.faults.disks --help          # then add the other machines' disks to the record
+python -m tests.faults.lost_releases --help  # then restore a coordinator's backup, and recover
+```
+
+```sh
+python -m tests.faults.site_incidents --sites 40  # a rolling upgrade, and one site's outage, drift and rehearsal
+python -m tests.faults.upgrade_replay --help      # an earlier release's logs, applied by this one
+python -m tests.simulation --preset upgrades      # the negotiation of versions, under the simulator's faults
+```

@@ -701,3 +701,33 @@ Idle replicas of 0.5.0 were sampled once, over 20 s, from about 5 s after the ch
 | Coordinator follower (2) | 64 to 65 | 0.75 and 0.85 |
 
 `interfaces`, `repeats`, `flood` and `slow_machines` were not run in this comparison.
+
+## Version 0.7.0 against 0.6.0, with small sites
+
+The commit was an early one of 0.7.0. These runs alternated 0.6.0 and 0.7.0 on one 32-core AMD EPYC virtual machine, with new networks of 40 sites of 3 replicas and
+1,000 to 2,000 rows. Each cell lists three runs. The host was shared, and its contention varied between runs.
+
+```sh
+python -m benchmarks network --sites 40 --rows 1000:2000 --phases steady drain --steady-rates 14 \
+    --steady-seconds 8 --drain-seconds 8 --check-sites 1 --sample-releases 1                             # A
+python -m benchmarks network --sites 40 --rows 1000:1100 --phases drain --drain-seconds 10 --sample-releases 0  # B
+python -m benchmarks network --sites 40 --rows 1000:1100 --round-trips-ms 20 50 80 --warmup-requests 50 \
+    --phases steady --steady-rates 14 --steady-seconds 29 --sample-releases 0                            # C
+```
+
+| Command | Measure | 0.6.0 | 0.7.0 |
+|---|---|---|---|
+| A | p50 at 14 a second, ms | 63, 64, 63 | 53, 56, 54 |
+| A | p99 of 112 requests, ms | 100, 123, 116 | 105, 96, 100 |
+| A | Backlog drain, releases a second | 312, 358, 337 | 386, 371, 405 |
+| A | A site's CPU time per drained release, ms | 1.76, 1.51, 1.60 | 1.44, 1.46, 1.34 |
+| B | The coordinator's CPU time per drained release, ms | 12.3, 13.6, 13.3 | 8.2, 9.1, 9.2 |
+| B | All sites' CPU time per drained release, ms | 71, 75, 74 | 69, 76, 78 |
+| C | p50 with round trips of 20, 50 and 80 ms | 219, 231, 228 | 261, 234, 219 |
+| C | p99 of 406 requests, ms | 249, 317, 289 | 478, 342, 269 |
+
+A checked values at one site per release, and B and C at all. In A, the runs of 0.6.0 waited longer for the host's CPUs
+(16 to 29 s against 1 to 8). B and C waited up to 202 s, and C's latencies follow that wait. B preceded most of the sites' savings.
+
+With `view=totals`, a compressed document of the usual mix at 40 sites has 2.2 KB instead of 13.8. A light one at 1,000 sites
+has 3.1 KB instead of 110. Those sizes are of synthetic documents.

@@ -100,3 +100,47 @@ three distinct codes, and the date 1860-01-01. A sixth draft omits its damaged d
 
 No number differed. One difference was a regression: under a pattern alone, `--invalid null` dropped `e11.9`, which
 0.6.0 refused. A code that matches in another letter case stops the load again.
+
+# After round 2
+
+No third round was run. The probes' files were not kept, so the four clean refusals of round 2 were rebuilt from the
+table above, with 100 generated rows each. **All four are still refused** under an unedited draft, each with its fix.
+
+| Probe | Rule that would load it | Why it was rejected |
+|---|---|---|
+| DATASUS, SPSS | Take the only unique column as the key. | It may number admissions, and then the privacy guarantee covers an admission. |
+| eICU's `> 89` | Declare words among numbers null. | That drops the oldest patients. |
+| GDC's `'--` | Declare text without a letter or digit null. | `++` is a dipstick's result, and `*` a suppressed count. |
+
+## Other refusals of clean files
+
+**R's exponents.** Three rules were considered, and the last was built.
+
+| Accept an exponent if | Counterexample |
+|---|---|
+| It is R's spelling: lower case, and shorter than the digits | C's `%g` writes 1,000,001 as `1e+06`, and 123,000,400 as `1.23e+08`. |
+| The column has a plain integer with as many digits | Both rounds' damaged codes were 3 rows among intact ones. |
+| It is R's spelling, and below 1,000,000 | Only a format with one significant digit, such as `%.0e` |
+
+So `1e+05` to `9e+05` load. R's `1e+06` has the same bytes as a rounded value, and stops the load with its fix.
+
+**Values outside a drafted schema's bounds** still stop a load. A draft that accepts them must publish or erase them, as
+[bug-draft-erases-values.md](bugs/bug-draft-erases-values.md) proves. An inputs file is private, and covers every row.
+
+**Parquet structs and durations** are flattened by the reader, into `STRUCT.FIELD` and `COLUMN.seconds`. Every kind of
+load then declares and checks them as plain columns. Input types for `STRUCT` and `INTERVAL` would have needed their own
+bounds, null tokens and drafts. A map's keys are data, so they cannot be headers without a pass over the file. As two
+`codes` columns, its keys and values would be sorted separately. It is therefore JSON text, which a draft leaves `undecided`.
+
+## Respelled files
+
+A table of 40 persons and one of 80 events were saved with other separators, quoting, line ends, letter case, dates,
+numbers, titles and empty rows, and with damaged values. The loads were compared by fingerprint. None needed a fix.
+
+| Load | Variants | Equal | Refused with the cause | Content changed and still valid |
+|---|---|---|---|---|
+| Direct | 75 | 42 | 32 | 1 |
+| `--sql --inputs` | 75 | 41 | 33 | 1 |
+| Event table | 72 | 41 | 29 | 2 |
+
+The query's further refusal is an undeclared extra column.

@@ -95,3 +95,38 @@ and server fell from 48 to 32, while the choice of leader added 18 and the scan'
 Attempt numbers are an incarnation and a counter, but that is not yet the only rule. `Readmit` is still
 used after a rollback, the step between incarnations is random, and a clock bounds the number that a
 site may report. `SkipAttempts` remains only to replay old logs.
+
+## Two questions for a model that had not seen the project
+
+In 0.7.0, such a model read `README.md` and `docs/architecture.md` (343 lines), and then only source. It answered both
+questions. It wrote no function, so nothing has tested the second answer.
+
+**Why do 39 of 40 sites' commits reveal nothing?** `Sealer.seal_batch` encrypts a site's values under the XOR of the
+shares addressed to it, and discloses only the shares that it addresses to others. Shares come from `get_batch_id` and
+the X25519 keys of `_derive_pair_key`, which the coordinator lacks. So each of 39 ciphertexts needs a share from the
+40th reply, without which `open_replies` fails. `Responder._get_answer` seals only a batch that the applied log has
+wholly committed, `read_values` returns only charged draws, and `seal_reply` takes the release ids and the one roster
+from the site's own ledger. Votes (`_get_votes`) hold no value.
+
+That took about 625 lines: `protocol/seal.py`, `site/commit/sealing.py`, `site/commit/responder.py`, and excerpts of
+`site/state/draws.py` and `ledger.py`. The page gives the argument and names three of the functions, so the model
+confirmed it in the code and did not discover it there. Nothing on the two pages misled it.
+
+**Where does a new function go?** A composition of existing operations changes only `query/events/compiler.py`. A new
+operation, such as `month`, also changes:
+
+| Purpose | Files |
+|---|---|
+| Meaning, type, plan and cost | `operations.py`, `value_types.py`, `planning/planner.py` and `work.py` in `query/events` |
+| Kernel | `elements.h` and `kernels.h` in `store/events/native` |
+| Protocol version | `versions.py`, `coordinator/server/canonicalization.py`, `site/commit/votes/planning.py` |
+| Tests and manual, named by the page and not opened | `tests/support/events/evaluator.py`, `docs/events.md` |
+
+That took about 900 lines of nine files, and three rounds of searches that followed `year`. `compiler.py` and
+`operations.py` were 588 of them. The page's recipe left four things to search for, and now states them:
+
+- It did not name the three files for the protocol version. `get_required_version` sees only the kinds of statistics, so a
+  new row in the table would not keep a new operation from an old site.
+- `work.py` followed `store/events/native` in one sentence, but is in `query/events`.
+- It named none of that directory's 19 files, and not the table of kernels.
+- It required a change to `rendering.py`, whose default already writes a plain call.

@@ -28,9 +28,21 @@ A drop would let them spend those again, which [happened](bugs/bug-drop-ends-col
 |---|---|
 | A coordinator conceals a site's rollback, or it and every site of a release are on old disks. | A network that was switched off at the time of the copies, and one that ran on. A site hears only the coordinator, and must serve in the first. |
 | A saved release is refused after its lost rows are retired. | None: its values are a function of rows that no longer exist. The charges stay, because the site cannot tell whether it had sent its sealed reply. |
+| A dropped site pays for a decided attempt that it never committed, after a reboot of both it and the coordinator. | The power fails before the commit arrives. Or both disks are copied then, the release is published, and the copies boot. The other sites have committed in both, and hold no later log position. A refund in the second would let the site spend a published draw's cost again. |
 | A steward's unconfirmed change, refusals and actors are missing after a site's rollback. | One in which they happened, and one in which they did not. The coordinator had logged neither. |
 | A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. |
 | A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |
 | A former coordinator leader's delayed call charges a rolled-back site. | The site rebooted and receives the messages that were sent then, or it was rolled back and receives the same ones late. The restore records the charge. |
 | Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Sites never receive them, so every surviving byte is the same without them. |
 | A release is gone if a member never returns, or has lost its draws and its rows. | The document needs that member's values and signature, which no other site receives. |
+
+## Tests that assert the limits
+
+| Limit | Asserted in |
+|---|---|
+| A site spends lost charges again if the coordinator conceals its rollback or a lost commit, or if the coordinator and every site that had heard from it since return to old disks at once. | `tests/site/test_site_restore.py`, `tests/coordinator/recovery/test_epoch.py` |
+| If only a site outside the roster on those disks holds a later log position, the same applies until it connects. One that joined after the disks were copied cannot connect. | `tests/coordinator/recovery/test_nonmember_check.py` |
+| On old coordinator disks, a revoked token works until a site that has logged the revocation connects. It can read, queue requests and, if an administrator's, revoke tokens. It can spend only on datasets without such a site. | `tests/recovery/test_cold_start.py` |
+| Until a site connects after a rollback, an unpinned repeat can return the saved release of its earlier snapshot, which the document names. | `tests/coordinator/recovery/test_outdated_views.py` |
+| A restored site cannot tell whether it had committed a decided attempt. If the coordinator then loses that attempt too, or the operator abandons it, the site keeps the charge. A repair can publish it, and each site is charged once. | `tests/coordinator/recovery/test_in_doubt_floors.py`, `test_undecided_restores.py` |
+| If a site and the coordinator both reboot while a decided attempt is pending, the site cannot tell either. If a drop then ends the attempt, the site pays unless another site shows that it cannot have opened. | `tests/coordinator/recovery/test_dropped_doubts.py` |

@@ -127,3 +127,21 @@ Layers would have needed a new format, which replicas of 0.2.0 could not read.
 - Only computed: clustering by frequent codes leaves each cohort's other codes in every line, and
   loses the sort column. A byte per value, in place of planes, would save about 20% of one
   aggregation's cost. PEXT compaction would tie, as it did before.
+
+## The layout in 0.7.0
+
+| Part | Stored as |
+|---|---|
+| Integers, decimals, dates, booleans and categories | One bitmap, or *plane*, per bit of the column's declared domain. An age from 0 to 120 takes 7 planes, whichever ages occur. |
+| Codes | A sorted vocabulary. In each block of 65,536 rows, a code has a list of its rows (*postings*), or a bitmap if it has more than a random threshold of 512 to 1,536 rows. |
+| Row order | Sorted by a 16-bit key that interleaves the high bits of up to three columns, and random among equal keys. |
+
+Event tables are in the same file, in blocks of 4,096 rows. In a block, a table's events are sorted by
+its column `code`, or else by its first code column, and then by patient and start.
+
+| Part | Stored as |
+|---|---|
+| A value | The bits of its declared domain, or 24 for a code that is not the sort column |
+| The patient and the code | 2 bytes per *segment*, which is up to 8 events with one patient and code; 20 bytes per code and block |
+| `source_code` | Also an index, with 12 bytes per segment |
+| Whether the start is within an observation period | One bit, if the schema has periods |

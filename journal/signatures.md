@@ -33,7 +33,7 @@ cores, with 8 ms of sleep before each call.
 where libsodium took 60. No dependency has a batch equation. It would also accept some signatures that a
 single check rejects, so a site could have a document published that analysts cannot verify.
 
-## Decision
+## Decision in 0.3.0 to 0.6.0
 
 `VerifyKey` on at most 3 threads, for coordinators and analysts alike. Against 0.2.0, a count's assembly
 at 40 sites takes 0.9 ms longer, and 0.6, 1.5 and 1.8 ms in three runs on a busier machine. At 200 sites
@@ -58,3 +58,46 @@ verifiers: where they disagreed, a charged release would never be published, or 
   and a signature 16 to 19 µs with warm caches.
 - Disabling GCC's vectorizer seemed to save a third of that, and BMI2 more. Alternating in one process,
   both were within 3%.
+
+# The tables return, in 0.7.0
+
+## Problem
+
+In a drain at 40 sites, libsodium was 29% of the coordinator's `perf` samples, and two thirds of its workers'. At 1,000 sites
+it is 7 cores for 100 releases a second. The rest of the profile is flat.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More workers | They were already spread. That shortens the wait, but saves no CPU time. |
+| A library's batch equation | No dependency has one. It also accepts signatures whose R has a component of small order, which libsodium rejects, so a cheating site could have a document published that no analyst can verify. Not built. |
+| One signature per site and batch, with Merkle proofs beside a new format | By estimate it saves all of the verification, 38 µs per site, and most of a light document's bytes. But `sites[].signature` is part of the fixed interface, a saved document would no longer verify by itself, and a lineage pins its format, so existing datasets would gain nothing. Not built, and still the better design for a new format. |
+| **A table per key, which can only accept** | 17.5 µs a signature against 66, Python included, at 40 and at 1,000 keys (busy machine, alternating in one process) |
+
+A light release at 1,000 sites now takes 21 to 29 ms to assemble on a busy machine, and 2 to 4 ms to open. A worker without
+tables took 68 to 83. [coordinator-cpu.md](coordinator-cpu.md) has the gain on a running network.
+
+## The two reasons for the removal
+
+- **Two verifiers could disagree.** Now libsodium decides every signature that the tables do not accept, so they cannot
+  hold a release back. They accept only keys of prime order, and only by the strictest rule. Analysts use libsodium alone.
+- **Unaudited arithmetic.** A second model has reviewed it and found no defect, but no person has audited it. A wrong acceptance needs a wrong result that equals R, which only the key's
+  owner can steer; the damage is a document that fails `verify`, and no secret is ever an input. No carry depends on a branch,
+  each function states its limb bounds, and a test multiplies at those bounds. Every table entry is compared with libsodium.
+  90,000 signatures with torsion components and non-canonical encodings agreed with it under ASan and UBSan
+  (`SIGNATURE_FUZZ_ROUNDS=1500 make sanitize`).
+
+## Tried and dropped
+
+Median µs per signature in the C code alone, alternating, on a busy machine.
+
+| Variant | µs | Per key |
+|---|---|---|
+| **Windows of 5 bits** | 19.0 to 20.5 | 96 KiB |
+| 6; 7; 8 bits | 18.5; 17.0; 15.2 | 161; 278; 480 KiB, in every worker, for up to 1,000 keys |
+| A clone for x86-64-v3; no vectorizer | 20.5; 20.1 | |
+
+The first version built all 40 tables in a worker's first job, and the slowest of 305 light assemblies took 24 ms against a
+median of 4.7. A call now adds one table per 16 signatures. Four signatures at once in AVX2 might halve the rest, and were not
+tried: that is more arithmetic to audit.

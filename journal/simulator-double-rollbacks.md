@@ -150,3 +150,63 @@ A swarm seed of 0.6.0 took 0.34 CPU seconds, so 100,000 take about 18 minutes on
 
 The profile attributes about 5% to the first change, so the rest of that difference is noise. A large gain would need fewer
 idle Raft messages or a replay of only some entries. Both would weaken the test.
+
+A later profile of half swarm seeds and half double rollbacks had one peak: 16% went to parsing the requests that analysts
+retry every 20 ms at a closed dataset. The simulator now keeps each refusal until the replica's state changes, which
+changes no message. Each row is the same 52 seeds, run at the same time on a busy machine:
+
+| Change | CPU seconds per seed |
+|---|---|
+| None | 0.69, 0.69 |
+| The cache of refusals | 0.61, 0.62 |
+| Also one garbage collection per seed, not adopted | 0.61, 0.61 |
+| Also conda-forge's Python 3.11, which is built with profile-guided optimization | 0.55, 0.55 |
+
+In one earlier run, conda-forge's 3.14 took 0.58 s, with its JIT 0.59 s, and its 3.11 0.56 s. A longer retry interval would
+save more, but fewer requests would then arrive just as a dataset opens.
+
+## The mix
+
+Swarm seeds found none of the wrong charges after two rollbacks, which the presets found in about one seed of 1,000.
+So `--preset mix` draws a preset for each seed by `MIX_WEIGHTS`. Each of the 13 presets with two rollbacks, or with drops
+and a rollback or reboots, gets 3%. Each other preset with a rollback gets 1%, each remaining one 0.2%, and the swarm 35%.
+
+About 50,000 seeds of the mix and of these presets, on seven commits, had 11 failures with 11 causes. Six were
+[errors of the checker](bugs/bug-open-simulator-seeds.md). None was a swarm seed. The other five were bugs:
+
+- [A site could spend lost charges again after its quorum override](bugs/bug-override-skips-account.md).
+- [A repair copied a fresh commit's charge without its payer](bugs/bug-repair-overtakes-commit.md).
+- [A delayed history page made a site ask for a second account](bugs/bug-history-page-undoes-epoch.md).
+- [A restore resumed a site that had lost an approval again](bugs/bug-restore-resumes-without-approval.md).
+- [A site's restore waited 30 s for another site](bugs/bug-restore-waits-for-silent-site.md).
+
+## The run of 100,000 seeds
+
+`python -m tests.simulation --preset mix --first 10000000 --count 100000 --processes 28`, at commit 95fc6fa8, on a shared machine
+of 32 cores. It took 68 minutes, at 0.55 CPU seconds a seed, and 12 seeds failed. So the goal that all pass on one commit is missed.
+Nine of them still fail in 0.7.0.
+[The note on open seeds](bugs/bug-open-simulator-seeds.md) has the details.
+
+| Seed | Preset | Cause | Fix |
+|---|---|---|---|
+| 10004438 | `two_sites` | Checker: it demanded the charge of a lost commit that a cheating coordinator had concealed, which is a proven limit. | The model, in 09258a9e |
+| 10031049 | `outages_with_rollback` | Checker: it expected a reopened attempt to pay for a draw that the site had refunded, and had committed for another analyst. | The model, in c9115e8d |
+| 10037767 | `coordinator_and_site_drops` | Product: after an undetected rollback of both sides, a waiting request was drawn on a site's previous snapshot. | None. It is a known issue, with an expected-to-fail test. |
+| 10067937 | `coordinator_and_site` | The same as 10037767. | The same |
+| 10077213 | `coordinator_twice_pooled_drops` | Product: the repair took one payer for two attempts of a release, at two sites. Checker: it credits the recovered release to the first attempt, also at the site that never committed that one. | The product, in the first fix below. The model is not fixed, so the seed still fails. |
+| 10077836 | `swarm` | The coordinator and a site were on old disks. The operator confirmed the sites while the only site with a later log position was absent, which ended the check of the rolled-back site. The later epoch did not make that site ask for an account, so it can spend three lost draws again. | None. The seed still fails. |
+| 10080881 | `repairs_with_drops` | Probably the product: a quota has the cost of an abandoned pooled release, after a site's restore, its return and a repair. Read from the trace, and not confirmed. | None. The seed still fails. |
+| 10086692 | `coordinator_and_site` | The message of 10037767. Not traced. | None. The seed still fails. |
+| 10092379 | `coordinator_twice` | A coordinator replica's applied entry is not in the leader's history. The second of two rollbacks started a lower term than the first had reached. Not traced further. | None. The seed still fails. |
+| 10093426 | `repairs_with_drops` | One key gave two releases, after a coordinator's reboot, a drop, a return and a site's rollback. Not traced; it may be a [late document](midway-check.md#a-late-document). | None. The seed still fails. |
+| 10093681 | `two_sites_drops` | The message of 10004438. Not traced. | It passes on later code. |
+| 10094683 | `coordinator_twice_drops` | A quota lacks one request's cost, after two rollbacks of the coordinator, a drop and a return. Not traced. | None. The seed still fails. |
+
+Two wrong quota charges were found by reading, before seed 10077213 showed the first. Their fixes are later than the run's commit, and passed 150 new
+seeds each of `reboots_with_drops_and_rollback`, `coordinator_twice`, `coordinator_twice_pooled_drops` and `coordinator_and_site_drops`.
+
+- [A repair took one payer for two attempts of a release](bugs/bug-second-attempt-changes-payer.md).
+- [A repair copied the charge of a cold-start doubt without its payer](bugs/bug-cold-start-doubt-has-no-payer.md). One variant is open.
+
+A quota is an analyst's largest sum at any site, so the model's check misses a wrong payer at any other site. It was not measured whether
+that hid the second, or no seed reached it.

@@ -38,3 +38,34 @@ median, and one of 2 ms about 9 ms, which is near the difference between runs on
 their replica goes silent, they wait for the response timeout.
 
 **Test.** `tests/recovery/test_lost_location.py` on real processes, and `tests/consensus/test_locations.py` in virtual time.
+
+## Every run of the final measurement
+
+
+These figures are of version 0.7.0, for [a coordinator in three locations](../docs/cluster.md#a-coordinator-in-three-locations).
+Network namespaces emulate the machines on one 32-core AMD EPYC virtual machine. Other work shared it, at a load average of
+2 to 22. Three sites of three replicas and two rows are 80 ms from every location. Thirty Python clients, with no delay to any
+location, request 14 new counts a second. Each cell lists three runs, which alternated.
+
+```sh
+unshare --map-root-user --net python -m benchmarks locations
+```
+
+| Round trip between locations | p50 of 280 requests, ms | p99, ms |
+|---|---|---|
+| None added | 190, 189, 198 | 208, 206, 251 |
+| 2 ms | 202, 199, 197 | 227, 215, 214 |
+| 20 ms | 268, 275, 270 | 285, 294, 319 |
+
+So a release pays about four of those round trips.
+
+In each run below, one location is destroyed with its disk, and the table has the slowest of 84 requests. No request failed.
+Afterwards every replica returned each release's bytes, and every site had charged each once.
+
+| The location of | At 2 ms, ms | At 20 ms, ms |
+|---|---|---|
+| The leader goes silent | 496, 561, 774 | 923, 1,036, 1,092 |
+| An idle leader goes silent, just before the load starts | 1,068, 963, 1,207 | 1,137, 1,408, 1,178 |
+| The leader resets its connections | 401, 444, 393 | 617, 581, 559 |
+| A follower goes silent | 318, 372, 322 | 497, 435, 441 |
+| A follower resets its connections | 235, 243, 253 | 307, 320, 273 |

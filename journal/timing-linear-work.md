@@ -80,3 +80,45 @@ It is gone, and so is the sampler's. The review noted that a mean of 0.15 µs pe
 0.83 ms in one scan of 4,096, and that a row count of exactly 4,096 k never takes that step. So a scan
 with a work above 16,384 ends with an exponential delay of about three steps. No request of the reference
 traffic has that much work by itself.
+
+## Probes of codes
+
+A row adds the time to read its own codes. These are differences in the kernel's CPU time between
+neighbouring stores. They are measurements of chosen requests, not upper bounds.
+
+| The patient's codes | One prefix for all | The costliest request that was found |
+|---|---|---|
+| 9, a typical number | 0.03 µs | 0.1 µs |
+| 200 | 0.5 µs | 3 µs |
+| 2,000, the default limit | 5 µs | 11 µs for a count; 61 µs for 2,000 `has_code` calls |
+
+`tests/store/test_counted_work.py` counts the kernel's basic blocks on neighbouring stores. It allows 4
+more for each code of the patient that the request matches. Otherwise it requires the same sequence, unless
+the request matches a code of a row that the patient moves into the next block.
+It also sums them over all 4,096 offsets, which must differ by less than two chunks' work.
+
+The table has median differences of the vote without the delay for codes, with 99.99% intervals. They come from a shared 32-core AMD
+EPYC with a load average of about 30 to 50, and its files in memory. A quiet machine resolves smaller
+differences.
+
+| Probes | Pairs each | Difference |
+|---|---|---|
+| 13 with heavy requests on one store | 200 | Every interval contains 0, and lies within ±5.9 ms |
+| 7 with a heavy request on neighbouring stores | 200 | Every interval contains 0, and lies within ±7.9 ms |
+| `shifted_ids`: a count on neighbouring stores | 20,000 | 12 µs [−106, 115] |
+| `shared_pass`: light requests that match the patient | 20,000 | 26 µs [−53, 99] |
+| `sampler`: larger against smaller noise | 20,000 | 1 µs [−17, 19] |
+| `own_codes` and `own_prefixes`: a patient at the limits of codes | 20,000 | 15 µs [−15, 46] and −1 µs [−26, 22] |
+| `directory`: that patient among 11 million rows | 20,000 | 15 µs [−6, 37] |
+| `directory` with `--light-pairs 60000` | 60,000 | **17 µs [4, 29]**; −5 µs [−21, 10] without the patient |
+
+With a gamma-distributed delay of the same protection, three probes ran once each on that machine, at a load average of 20 to 140 and with files on
+disk. Each has twice the pairs that found a difference without it. The first two are `own_codes` with a larger
+patient. The 26 probes without events also ran with their default pairs at a similar load, and none found a difference.
+
+| Patient | Pairs | Difference of the vote | Request p50; p99 |
+|---|---|---|---|
+| 100,000 own codes, loaded without a limit | 400 | −1 ms [−21, 16] | 118; 276 ms |
+| The same on version 0.5.0, which has no delay | 400 | **297 µs [42, 515]** | 17; 44 ms |
+| 57,000 codes, with `max_row_codes = 100000` | 16,000 | 0.3 ms [−2.7, 2.8] | 122; 293 ms |
+| `directory`, at the default limits | 120,000 | 45 µs [−63, 141] | Not recorded |

@@ -54,7 +54,7 @@ are 1% of the traffic and took 1.1 s at p50, so they set that percentile.
 
 ## Version 0.5.0
 
-The last runs, of `5cac5f9`, are in [docs/performance.md](../docs/performance.md#scale). 1,000 sites no longer
+The last runs, of `5cac5f9`, are in [earlier-figures.md](earlier-figures.md#scale). 1,000 sites no longer
 collapse. 200 sites did not improve: p99 was 967 and 968 ms, and p50 rose from about 485 to 541 and 595 ms.
 
 **At 40 sites, the last runs are worse than an earlier commit's, and than 0.4.0's.** These runs used one

@@ -5,8 +5,11 @@ import random
 import shutil
 import tempfile
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass
 from decimal import Decimal
+from functools import cache
+from itertools import repeat
 from pathlib import Path
 
 import msgspec
@@ -33,11 +36,22 @@ class DocumentFacts:
     release_id: str
     sources: dict[str, Source]
     costs: dict[bytes, Decimal]  # In rho, by the digest of the statistic's definition.
-    values: np.ndarray  # One row per site, with the values of all statistics.
+    values: dict[str, np.ndarray]  # Of all statistics, for the sites whose values are checked.
 
 
-def inspect_release(release: Release, site_names: list[str]) -> DocumentFacts | str:
-    """Return the document's facts, or the failure of its structure check."""
+@cache
+def _parse_sources(snapshots: tuple[tuple[str, str], ...]) -> dict[str, Source]:
+    """Documents share the result, which has 1,000 entries in the largest network."""
+    return {name: Source.parse_snapshot(snapshot) for name, snapshot in snapshots}
+
+
+def inspect_release(
+    release: Release, site_names: list[str], checked_indexes: Collection[int] = ()
+) -> DocumentFacts | str:
+    """Return the document's facts, or the failure of its structure check.
+
+    `checked_indexes` select the sites whose values are returned, modulo the site count.
+    """
     request = msgspec.json.decode(release.request.body)
     try:
         document = msgspec.json.decode(release.document)
@@ -49,10 +63,12 @@ def inspect_release(release: Release, site_names: list[str]) -> DocumentFacts | 
         digest = hashlib.sha256(msgspec.json.encode(result["definition"])).digest()
         epsilon = statistic.get("epsilon")
         costs[digest] = Decimal(epsilon) ** 2 / 2 if epsilon else Decimal(statistic["rho"])
-    sources = {site["name"]: Source.parse_snapshot(site["snapshot"]) for site in document["sites"]}
+    sources = _parse_sources(tuple((site["name"], site["snapshot"]) for site in document["sites"]))
     if np.abs(values).max() < 2**31:
         values = values.astype(np.int32)
-    return DocumentFacts(document["id"], sources, costs, values)
+    indexes = (index % len(site_names) for index in checked_indexes)
+    site_values = {site_names[index]: values[index] for index in indexes}
+    return DocumentFacts(document["id"], sources, costs, site_values)
 
 
 def check_with_duckdb(body: bytes, values: np.ndarray, path: Path, label: str) -> ValueCheck:
@@ -67,19 +83,22 @@ def check_with_duckdb(body: bytes, values: np.ndarray, path: Path, label: str) -
 
 def check_answers(session: Session) -> list[DocumentFacts]:
     """Append failures to the session, and return the facts of the well-formed documents."""
-    site_names = list(session.deployment.get_sites())
-    releases = session.releases
+    sources, releases = session.deployment.get_sources(), session.releases
+    site_names, site_count = list(sources), _count_checked_sites(session, sources.values())
+    index_ranges = [range(i * site_count, (i + 1) * site_count) for i in range(len(releases))]
     log(f"checking {len(releases)} documents")
     with create_pool(session.options.workers) as pool:
-        results = pool.map(inspect_release, releases, [site_names] * len(releases), chunksize=8)
+        results = pool.map(
+            inspect_release, releases, repeat(site_names), index_ranges, chunksize=32
+        )
         inspected = list(zip(releases, results, strict=True))
     session.failures += [result for _, result in inspected if isinstance(result, str)]
     valid = [(release, facts) for release, facts in inspected if not isinstance(facts, str)]
     session.report.add_line("check.structure", releases=len(releases), sites_each=len(site_names))
     if valid:
         _check_rereads(session, valid)
-        _check_every_release(session, valid)
-        _check_sample(session, valid)
+        _check_every_release(session, valid, site_count)
+        _check_sample(session, valid, site_names)
     return [facts for _, facts in valid]
 
 
@@ -95,20 +114,25 @@ def _check_rereads(session: Session, valid: list[tuple[Release, DocumentFacts]])
     session.report.add_line("check.same_bytes", releases=len(calls))
 
 
-def _check_every_release(session: Session, valid: list[tuple[Release, DocumentFacts]]) -> None:
-    """Check each release at every site, or at --check-sites of them, in rotation."""
-    options, sources = session.options, valid[0][1].sources.values()
+def _count_checked_sites(session: Session, sources: Collection[Source]) -> int:
+    """Return the number of sites, taken in rotation, at which each release is checked."""
+    options, release_count = session.options, max(len(session.releases), 1)
     mean_row_count = _RELEASE_OVERHEAD_ROWS + np.mean([source.row_count for source in sources])
-    affordable_count = int(_ROWS_PER_WORKER * options.workers / mean_row_count / len(valid))
+    affordable_count = int(_ROWS_PER_WORKER * options.workers / mean_row_count / release_count)
     site_count = options.check_sites or (
         len(sources) if options.export_values else affordable_count
     )
-    site_count = min(max(site_count, 1), len(sources))
+    return min(max(site_count, 1), len(sources))
+
+
+def _check_every_release(
+    session: Session, valid: list[tuple[Release, DocumentFacts]], site_count: int
+) -> None:
+    options = session.options
     values: dict[tuple[str, Source], dict[int, np.ndarray]] = defaultdict(dict)
     for index, (_, facts) in enumerate(valid):
-        keys = list(facts.sources.items())
-        for number in range(index * site_count, (index + 1) * site_count):
-            values[keys[number % len(keys)]][index] = facts.values[number % len(keys)]
+        for name, site_values in facts.values.items():
+            values[name, facts.sources[name]][index] = site_values
     requests = [(facts.release_id, release.request.body) for release, facts in valid]
     if options.export_values:
         options.export_values.mkdir()
@@ -121,20 +145,28 @@ def _check_every_release(session: Session, valid: list[tuple[Release, DocumentFa
     session.report.lines["check.values"]["sites_each"] = site_count
 
 
-def _check_sample(session: Session, valid: list[tuple[Release, DocumentFacts]]) -> None:
+def _check_sample(
+    session: Session, valid: list[tuple[Release, DocumentFacts]], site_names: list[str]
+) -> None:
     """Check one release of each shape, then random ones, with DuckDB on the source Parquet."""
     options = session.options
     shuffled = random.Random(options.seed).sample(valid, len(valid))
     last_indexes = {release.request.shape: index for index, (release, _) in enumerate(shuffled)}
     indexes = list(dict.fromkeys([*last_indexes.values(), *range(len(shuffled))]))
     tasks = []
-    for release, facts in (shuffled[index] for index in indexes[: options.sample_releases]):
+    for release, _ in (shuffled[index] for index in indexes[: options.sample_releases]):
+        facts = inspect_release(release, site_names, range(len(site_names)))
         sources = list(facts.sources.values())
         if not options.sample_all_sites:
             sources = select_sample_sources(sources)
         tasks += [
-            (release.request.body, values, source, f"release {facts.release_id} at {name}")
-            for (name, source), values in zip(facts.sources.items(), facts.values, strict=True)
+            (
+                release.request.body,
+                facts.values[name],
+                source,
+                f"release {facts.release_id} at {name}",
+            )
+            for name, source in facts.sources.items()
             if source in sources
         ]
     kept_directory = options.directory / "sources"

@@ -33,6 +33,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     add("--slow-interval-seconds", type=float, default=20, help="from one fault to the next")
     add("--slow-fault-seconds", type=float, default=12, help="duration of each fault")
     add("--slow-start-time", type=float, help="with --client-config: Unix time of the load's start")
+    add("--slow-http", action="store_true", help="plain HTTP with health checks, for high rates")
 
 
 def run_scenario(session: Session) -> None:
@@ -55,7 +56,8 @@ def run_scenario(session: Session) -> None:
         options.slow_rate,
         duration_s,
         events,
-        uses_client=True,
+        uses_client=not options.slow_http,
+        checks_health=options.slow_http,
         start_unix_time_s=options.slow_start_time,
     )
     add_line = session.report.add_line

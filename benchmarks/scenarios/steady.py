@@ -8,7 +8,9 @@ from benchmarks.session import Session
 def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--steady-rates", type=float, nargs="+", default=[10, 100], help="a second")
     parser.add_argument("--steady-seconds", type=float, default=10, help="duration of each rate")
-    parser.add_argument("--steady-client", action="store_true", help="use the Python client")
+    add = parser.add_mutually_exclusive_group().add_argument
+    add("--steady-client", action="store_true", help="use the Python client")
+    add("--steady-totals", action="store_true", help="request view=totals")
 
 
 def run_scenario(session: Session) -> None:
@@ -20,7 +22,11 @@ def run_scenario(session: Session) -> None:
             name += f".run{rates_per_s[: index + 1].count(rate_per_s)}"
         initial_metrics = session.deployment.read_coordinator_metrics()
         load = session.run_poisson_load(
-            name, rate_per_s, options.steady_seconds, uses_client=options.steady_client
+            name,
+            rate_per_s,
+            options.steady_seconds,
+            uses_client=options.steady_client,
+            uses_totals_view=options.steady_totals,
         )
         session.report_shapes(name, load)
         session.report.add_line(name, **load.summarize(), **load.get_cpu_fields())

@@ -22,7 +22,14 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.timing.cluster import Cluster, Trial
-from benchmarks.timing.probes import DATASETS, TARGET, Probe, create_probes, write_rows
+from benchmarks.timing.probes import (
+    DATASETS,
+    TARGET,
+    Probe,
+    create_probes,
+    write_events,
+    write_rows,
+)
 
 Z_SCORE = 3.89
 # Each build of a store draws its own row order, so a pair of builds is one sample.
@@ -62,7 +69,8 @@ def time_pairs(cluster: Cluster, probe: Probe, datasets: list[str], pair_count: 
         pair = [trials[0], trials[1]]
         if probe.is_ordered_by_noise:
             pair.sort(key=get_noise_magnitude, reverse=True)
-        pairs.append([trial[:3] for trial in pair])
+        is_observed = probe.observed_core_count > 0
+        pairs.append([(0, it.concurrent_ns, 0) if is_observed else it[:3] for it in pair])
     return np.array(pairs[_WARMUP_PAIR_COUNT:]) / 1000
 
 
@@ -85,11 +93,15 @@ def run_probe(arguments: argparse.Namespace, task: tuple[Probe, int]) -> np.ndar
     probe, pair_count = task
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="timing-")))
-        cluster = Cluster(cleanup, directory, arguments.python, probe.output)
+        cluster = Cluster(cleanup, directory, arguments.python, probe)
         if probe.target_fields is not None:
             return time_builds(cluster, probe, directory, pair_count)
         write_probe_rows(source := directory / "rows.parquet", TARGET, probe)
-        cluster.publish_snapshot(DATASETS[0], "s0", source)
+        sources: list[Path | str] = [source]
+        if probe.has_events:
+            write_events(path := directory / "labs.parquet")
+            sources.append(f"--events=labs={path}")
+        cluster.publish_snapshot(DATASETS[0], "s0", *sources)
         return time_pairs(cluster, probe, [DATASETS[0]] * 2, pair_count)
 
 

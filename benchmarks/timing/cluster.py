@@ -2,6 +2,8 @@
 
 import http.client
 import json
+import os
+import random
 import subprocess
 import time
 import tomllib
@@ -13,9 +15,10 @@ from threading import Thread
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from benchmarks.timing.probes import DATASETS, format_schema
+from benchmarks.timing.probes import DATASETS, MAX_OBSERVED_DELAY_S, Probe, format_schema
 
 TIMEOUT_S = 120
+_PLANNING_TIME_S = 0.04  # From a prepare to the start of its event scan, at most.
 _REPLICA_PATH = Path(__file__).with_name("replica.py")
 
 
@@ -29,9 +32,10 @@ class Trial(NamedTuple):
 class Cluster:
     """One replica per group adds the least noise. `cleanup` stops the replicas."""
 
-    def __init__(self, cleanup: ExitStack, directory: Path, python: str, output: str) -> None:
+    def __init__(self, cleanup: ExitStack, directory: Path, python: str, probe: Probe) -> None:
+        self._observed_core_count = probe.observed_core_count
         self._python, self._directory = python, directory / "cluster"
-        site_count = 2 if output == "pooled" else 1  # A mask belongs to a pair of sites.
+        site_count = 2 if probe.output == "pooled" else 1  # A mask belongs to a pair of sites.
         self._sites = [self._directory / f"site-{index + 1:02}" for index in range(site_count)]
         options = [
             f"--sites={site_count}",
@@ -40,7 +44,9 @@ class Cluster:
             "--budget=rho=100000000",
         ]
         for dataset in DATASETS:
-            (path := directory / f"{dataset}.toml").write_text(format_schema(dataset))
+            (path := directory / f"{dataset}.toml").write_text(
+                format_schema(dataset, probe.has_events)
+            )
             options += ["--schema", path]
         self._run_command("cluster", "init", self._directory, *options)
         self._events = SimpleQueue()
@@ -55,8 +61,8 @@ class Cluster:
         self._executor = cleanup.enter_context(ThreadPoolExecutor(1))
         self._wait_until_ready()
 
-    def publish_snapshot(self, dataset: str, snapshot: str, source: Path) -> None:
-        options = ["--dataset", dataset, "--snapshot", snapshot, source]
+    def publish_snapshot(self, dataset: str, snapshot: str, *sources: Path | str) -> None:
+        options = ["--dataset", dataset, "--snapshot", snapshot, *sources]
         for site in self._sites:
             self._run_command("site", "publish", site, *options)
             if len(self._sites) > 1:
@@ -68,6 +74,7 @@ class Cluster:
         started_ns = time.monotonic_ns()
         response = self._executor.submit(self._time_call, "POST", "/v1/releases?wait=100", encoded)
         call_ns, key = self._wait_for_event("call", started_ns)
+        time.sleep(_PLANNING_TIME_S if self._observed_core_count else 0)
         concurrent_ns, _ = self._time_call("POST", "/v1/releases?wait=100", concurrent)
         request_ns, document = response.result()
         vote_ns, _ = self._wait_for_event("vote", call_ns, key)
@@ -83,6 +90,10 @@ class Cluster:
         witness_path = Path(tomllib.loads(config_path.read_text())["witness_path"])
         cleanup.callback(witness_path.unlink, missing_ok=True)
         command = [self._python, "-P", _REPLICA_PATH, config_path]
+        if self._observed_core_count and config_path.is_relative_to(self._sites[0]):
+            cores = random.sample(list(os.sched_getaffinity(0)), self._observed_core_count)
+            taskset = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+            command = [*taskset, *command, str(MAX_OBSERVED_DELAY_S)]
         with config_path.with_name("stderr.log").open("wb") as log:
             process = subprocess.Popen(
                 command,

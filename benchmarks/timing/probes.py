@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 
 DATASETS = ("left", "right")
 ROW_COUNT = 200_000
+MAX_OBSERVED_DELAY_S = 0.6
 # In version 0.3.0, a code with one more row than this has a bitmap.
 THRESHOLD_ROW_COUNT = 2659
 # No other row has any of these values, or a code that starts with V.
@@ -34,6 +35,11 @@ _OWN_CODES = [f"V{index:03}".ljust(32, "A") for index in range(250)]
 _SHARED_CODES = [f"{letter}S{index:04}".ljust(32, "A") for letter in "VW" for index in range(1750)]
 LIMIT_CODES = _OWN_CODES + _SHARED_CODES[:1750]
 _PREFIXES = [f"C{index:02}*" for index in range(100)]
+_EVENT_TABLE = """[events.labs]
+start = { type = "date", min = 1970-01-01, max = 2149-01-01 }
+code = { type = "code", pattern = "[A-Z]" }
+value = { type = "integer", min = 0, max = 65535 }
+"""
 
 
 class Probe(NamedTuple):
@@ -52,9 +58,13 @@ class Probe(NamedTuple):
     has_distinct_codes: bool = False
     has_limit_codes: bool = False
     output: str = "sites"
+    has_events: bool = False
+    # If set, the site has this many cores and cuts each delay short at MAX_OBSERVED_DELAY_S. Only
+    # the concurrent request is timed, which starts just after the event request's padding does.
+    observed_core_count: int = 0
 
 
-def format_schema(dataset: str) -> str:
+def format_schema(dataset: str, has_events: bool = False) -> str:
     return f"""
 dataset = "{dataset}"
 key = "id"
@@ -67,7 +77,22 @@ score = {{ type = "integer", min = 0, max = 8191 }}
 flag_a = {{ type = "boolean", nullable = true }}
 flag_b = {{ type = "boolean", nullable = true }}
 codes = {{ type = "codes", pattern = "[^.]+" }}
-"""
+{_EVENT_TABLE * has_events}"""
+
+
+def write_events(path: Path) -> None:
+    """The target has `max_events` events of code V, and the other rows 20 of code C on average."""
+    generator, counts = np.random.default_rng(1), (65_535, 20 * ROW_COUNT)
+    days = generator.integers(0, 65_000, sum(counts), np.int32)
+    columns = {
+        "id": np.r_[
+            np.full(counts[0], TARGET["id"]), generator.integers(ROW_COUNT, size=counts[1])
+        ],
+        "start": pa.array(days, pa.date32()),
+        "code": np.repeat(["V", "C"], counts),
+        "value": generator.integers(0, 65_000, sum(counts)),
+    }
+    pq.write_table(pa.table(columns), path)
 
 
 def write_rows(
@@ -170,6 +195,34 @@ def _create_pooled_work(where: str) -> list[dict]:
     return _create_large_histograms(where)[:25] + _create_variances(where)[:25]
 
 
+def _create_event_count(code: str) -> list[dict]:
+    where = f"exists(labs a WHERE has_code(a.code, '{code}') AND a.value > 9)"
+    return [{"kind": "count", "where": where}]
+
+
+def _create_event_work(code: str) -> list[dict]:
+    """A distinct count with bounds on both dates is the costliest criterion."""
+    window = (
+        f"((labs c WHERE has_code(c.code, '{code}')) d UNTIL d.start + d.value) b WHERE b.start "
+        "BETWEEN a.start - a.value AND a.start + a.value "
+        "AND b.end BETWEEN a.start AND a.start + 9000"
+    )
+    where = (
+        f"exists(labs a WHERE has_code(a.code, '{code}') AND count_distinct(({window}).value) > 9)"
+    )
+    return [{"kind": "count", "where": where}]
+
+
+def _pair_observers(concurrent: list[dict], core_count: int = 1) -> Probe:
+    """With the target, `concurrent` can run beside its scan, and without it beside padding."""
+    options = {
+        "concurrent": tuple(concurrent),
+        "has_events": True,
+        "observed_core_count": core_count,
+    }
+    return _pair_requests(_create_event_work, "V", "W", **options)
+
+
 def _pair_requests(create_work, with_target, without_target, **options) -> Probe:
     return Probe(create_work(with_target), create_work(without_target), **options)
 
@@ -234,6 +287,12 @@ def create_probes() -> dict[str, Probe]:
         # The codes that only the target has also have entries in every block's directory.
         "directory": _pair_prefixes(11_000_000),
         "sampler": Probe(empty_count, empty_count, is_light=True, is_ordered_by_noise=True),
+        "events": _pair_requests(_create_event_count, "V", "W", has_events=True),
+        "event_slot": _pair_observers(_create_event_count("C")),
+        "event_heavy": _pair_observers(_create_variances("TRUE")),
+        "event_light": _pair_observers(empty_count),
+        "event_spare": _pair_observers(empty_count, core_count=4),
+        "event_core": _pair_observers(_create_variances("TRUE"), core_count=2),
         "bit_width": _pair_stores(_create_value_work("TRUE", "score", range(3), 1), score=8191),
         "code_bitmap": _pair_stores(_create_code_work("TRUE", ["T"]), codes=["T"]),
         "code_exists": _pair_stores(_create_code_work("TRUE", target_codes)),

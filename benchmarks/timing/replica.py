@@ -1,6 +1,6 @@
 """Runs one replica of version 0.3.0 or later, and prints when it sends a call or receives a vote.
 
-    python replica.py CONFIG
+    python replica.py CONFIG [MAX_DELAY_S]
 
 Each line has "call" or "vote", the time in nanoseconds, and an id that a call and its vote share.
 """
@@ -41,7 +41,16 @@ def observe_messages() -> None:
     messages.decode_site_message = decode_and_print
 
 
+def limit_delays(max_delay_s: float) -> None:
+    from stickystats.store.scan import snapshot
+
+    sample_delay_s = snapshot.sample_delay_s
+    snapshot.sample_delay_s = lambda time_s: min(sample_delay_s(time_s), max_delay_s)
+
+
 if __name__ == "__main__":
     observe_messages()
+    if len(sys.argv) > 2:
+        limit_delays(float(sys.argv[2]))
     sys.argv = ["stickystats", "node", "run", sys.argv[1]]
     runpy.run_module("stickystats", run_name="__main__")

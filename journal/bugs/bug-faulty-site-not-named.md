@@ -14,5 +14,5 @@ X25519 secret for the pair, from which the masks of their published pooled relea
 noisy count is d higher. Only the site knows its rows, so any check that rejects the first also rejects the second.
 A range proof could limit d, but not make it 0.
 
-**Tests.** `test_invalid_share_names_only_its_sender` and `test_wrong_mask_does_not_change_a_verified_total` in
-`tests/protocol/test_trust_limits.py`, expected to fail.
+**Tests.** `test_invalid_share_names_only_its_sender` and `test_limit_wrong_mask_shifts_a_verified_total` in
+`tests/protocol/test_trust_limits.py`. The first is expected to fail.

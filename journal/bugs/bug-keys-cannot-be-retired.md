@@ -10,5 +10,5 @@
 | The audit trail's actor is the word of whoever holds `admin.key`. | A proof needs a certificate per steward, which is a new feature. |
 | A roster that a coordinator substituted during a site restore by 0.3.0 is still trusted. | That version did not record which rosters came from the coordinator. Only the stewards can tell, by comparing fingerprints. |
 
-**Tests.** `test_key_replacement_replaces_the_noise_key` and `test_repeated_key_replacement_removes_the_first_exchange_key`
-in `tests/protocol/test_trust_limits.py`, expected to fail. The last two rows have no test.
+**Tests.** `test_limit_key_replacement_keeps_the_noise_key` and `test_repeated_key_replacement_removes_the_first_exchange_key`
+in `tests/protocol/test_trust_limits.py`. The second is expected to fail. The last two rows have no test.

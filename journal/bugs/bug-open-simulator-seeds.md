@@ -1,18 +1,62 @@
-# Seeds that fail with epochs (open)
+# Seeds that failed with epochs
 
-The seeds are those of commit 10491d3c. Replay one with `python -m tests.simulation --first SEED --count 1`.
-[Another note](bug-drop-ends-lost-publication.md) has the lost releases, which are fixed.
+Unless stated, the seeds are those of commit 10491d3c. Replay one with `python -m tests.simulation --first SEED --count 1`.
+[Another note](bug-drop-ends-lost-publication.md) has the lost releases.
 
-## Open
+## A commit that only a restored site reports cost no quota
 
-Each needs a rollback of a site and one of the coordinator.
+Seeds 3012421, 3066469 and 3072383, and 3201529 at commit 3ad0b131. A site's restore recorded no signed decision, so after the
+coordinator's rollback the repair charged the budget with no payer.
 
-| Seeds | Cause | Planned fix |
+The history now signs the payer of each draw, with its site, id and cost. The site stores that `SignedPayer` when a restore
+charges the draw, and the repair prefers it. The catalogue records its payers where the origin does not imply them.
+
+| Option, not built | Why not |
+|---|---|
+| The commit's `Decision` in the history | It counts only once the release id is verified, and two of the three seeds had lost that network snapshot. Charges without a release have no such id. |
+| One signature per release, the first plan | A restore and a repair both take subsets of a release's draws, and a repair reads charges without a release last. The payer of a shared draw would depend on that order. |
+
+## A site's restore overlaps the epoch
+
+10,000 swarm seeds passed after that fix, but 6 of 1,200 of `--preset coordinator_and_site_pooled_drops` failed, as they did
+before it. The swarm alone is too weak a test of two rollbacks. These seeds are those of commit da4d248b.
+
+| Seeds | Cause | Fix |
 |---|---|---|
-| 3012421, 3066469, 3072383 | A quota is too low. Only one restored site reports the commit, which has no signature, so it is charged with no payer. A later confirmation finds the draw charged. | The history signs each release's payer, site, snapshot and definitions, and the restore stores that. |
+| 4100117, 4101065 | A site on old disks took a delayed acknowledgement from before both rollbacks as the end of its check, and asked for no account. It could spend lost charges again. | An acknowledgement names the site leader that it answers. Only that leader ends its check. |
+| 4100085, 4100848 | A restore read its attempts in doubt before the epoch, and resumed after it. A later floor charged them, after the site's repair, so the coordinator lacked the charge. | `Resume` has the history's rollback id. If that has changed, it settles them as the epoch does. |
+| 4100295 | A site committed an attempt in doubt at the epoch, without the decision that would prove it. The request was aborted, and cost that site. | The history includes an open attempt's signed decision, so the release finishes. |
+| 4100876 | A repair read a site, which was then rolled back and restored. The repair logged those charges afterwards, and the site lacked them. | A restoring site gets no history until a run that has read it ends. |
 
-Of 5,000 new seeds after the fix of the lost releases, two failed. 3201529 resembles the bug above. 3300703 is not traced:
-a pooled request gets a `site_policy` refusal without a cause.
+Of 3,000 seeds after those fixes (commit 0bbc33f8), two failed:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 4100879 | A site had forgotten a commit, and its restore logged the release again. The repair used that record, which needs a new vote, so a document stayed lost. | The repair prefers the commit. |
+| 4102684 | The coordinator was rolled back between a restore's reads of the open attempts and of the catalogue. An open attempt's analyst paid for a draw that the lost catalogue had charged to another. | An open attempt signs its charged draws as free. Both sides have lost the first payer at that site. |
+
+Of 500 more, seed 4200348 failed: a delayed acknowledgement also ended the check after a quorum override. It needs the nonce too now.
+
+## A drop and two rollbacks
+
+Of 5,000 further seeds of that preset, two failed. `tests/coordinator/recovery/test_dropped_doubts.py` has both.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 5000950 | An epoch charged only those attempts in doubt that had a release record. A superseded attempt has none, so a floor charged it after the site's repair. | An epoch charges every attempt in doubt that the coordinator no longer has open. A stopped site stores the epoch's open attempts for its `Resume`. |
+| 5001057 | A site's disks lacked only its commit, and the coordinator's only the `Publish`, so neither rollback was detected. The site was dropped, and refunded a published draw. | An abort names the decided attempts that were open at a cold start. A site whose vote predates its own cold start puts such an attempt in doubt. |
+
+| Option, not built | Why not |
+|---|---|
+| Refuse a `Resume` that was read before the epoch | It is simpler, but discards the only record of what the site may have committed. |
+| Charge every attempt in doubt at an epoch | The coordinator may still have it open, and would log the site's later answer as a refund. |
+| Let the rebooted site commit the attempt | A repair could then publish a dropped site's values that it had never sent. |
+
+The second fix costs a charge after a true power failure, which [no design avoids](../rollback-limits.md). No preset combined
+drops with frequent reboots, so `reboots_with_drops` and `reboots_with_drops_and_rollback` now do.
+
+Seed 6300568 of the latter failed at commit f900106a. A site had charged an attempt in doubt, and forgotten it. A rollback reopened the
+attempt, so the repair left the charge to it, and the site answered its abort with a refund. The repair now copies that charge.
 
 ## Errors of the checker, fixed
 
@@ -23,3 +67,34 @@ a pooled request gets a `site_policy` refusal without a cause.
 | 3010426 | When a draw's first payer ended uncharged, it expected the next decided attempt to pay. The first to be published does. | That attempt may pay, if it was decided while the first was open. |
 | 3013566 | The budget probe began before the cold start's check had ended. | It waits for that check. |
 | 3017598 | A slow host's true report of drift was logged after the source was restored, and refused a request at no cost. | A report that is logged during the request counts, if the source had changed since the last yes vote. |
+| 3300703 at 3f60734f | A site's lost time had disallowed pooled output, and the coordinator had logged that. The site was then rolled back, and the checker looked for the cause only in its remaining entries. | It keeps that cause across the rollback. |
+| 6500195 of `coordinator_and_site` at fe40c639 | The only site and the coordinator both returned to a time before ben's attempt was decided. The new log decided cho's attempt on the same draw first, and ben's again later. The model kept the lost order, and expected ben to pay. | A second decision by votes puts the attempt after those that the new log has decided, unless a site still has its commit. Exactly one analyst pays either way (`test_quota_model.py`). |
+| 7000397 of `coordinator_and_site_drops` at 01045cbe | A site was rolled back between logging its steward's account and the steward's receipt of the answer. The model counted the lost account, so it reported the site's second request for one. | It counts the accounts in the site's current log. That is stricter: it also counts those that a backup has kept. |
+| 7201134 of `outages_with_rollback` at d873739c | The operator abandoned a pooled release, its site returned, and the request was sent and charged again, as documented. After a rollback the repair published both. The model took the two documents for a repeat that should have been free. | Two such documents need an abandonment of the first before the second attempt started. |
+| 7401882 of `coordinator_twice` at 89a06320 | A cheating coordinator made each of two sites commit another attempt of one release, and a repair assembled it. Both sites were charged. The model demanded one attempt with every yes vote. | An attempt with conflicting calls also counts. Every site must still have been sent a commit of that release. |
+| 7407227 of `coordinator_and_site_drops` at 89a06320 | A cheating coordinator's commit, which names no payer, had charged a draw. Ben's later attempt committed it again, and a rollback lost both. The repair took ben from the only signed decision, but the model knew no payer after a draw's charge. | If a rollback loses the charge of a draw whose first attempt had conflicting calls, a later decided and committed attempt may pay. |
+| 7500533 of `two_sites_drops` at ec04c3bf | A steward's repair waited [its intended 30 s](bug-concurrent-repairs-time-out.md) for a dead member of the second dataset, whose connection had not closed. The simulator allows 30 s for all work. Shortening the product's wait was wrong, and was reverted. | While a dataset has an offline member, a requested repair may stay open, as that dataset's requests may. It must finish once the site is back. |
+| 10004438 of `two_sites` at 95fc6fa8 | A cheating coordinator made both sites commit an attempt that its log never decided. One site was rolled back, restored and dropped, and was refunded. The model demanded its charge, although a concealed commit is a [proven limit](../rollback-limits.md). | The charge is not demanded if the site's rollback lost a conflicting commit before any logged decision, and it has not committed again. Either model detects an injected refund of decided attempts in the same 3 of 150 seeds. |
+| 10031049 of `outages_with_rollback` at 95fc6fa8 | A dropped site refunded ana's decided attempt, returned, and committed ben's on the same draw. The repair rightly kept ben as the payer. The rollback had also reopened ana's attempt, and once its successor was published, the model expected her to pay. | That publication does not exclude a later payer, if the site had refunded the attempt and committed the later one before the rollback. Either model detects three planted payer bugs in 7, 20 and 22 of 50 seeds. |
+
+The first change for 6500195 put the attempt last, and seed 7102517 of `coordinator_and_site` showed that to be wrong. A backup
+had the decision's entry, which was not yet applied, and a site's restore had kept a later decision.
+
+The change for 6500195 detects as many planted bugs as before. Of seeds 0 to 99 of `coordinator_and_site_pooled_drops`, 9 detect
+`later_decision_pays` and 56 detect `repair_charges_another_analyst`, with either model.
+
+`tests/simulation/test_repair_checks.py` injects a bug against each of the checks of 7401882, 7407227 and 7500533: a document of a
+conflicting commit at only some sites, a wrong payer of such a commit, and a requested repair that never finishes. Each is detected.
+
+## A waiting request keeps a replaced snapshot
+
+Seed 10037767 of `coordinator_and_site_drops` at 95fc6fa8. A site and the coordinator returned to old disks together, and no other site
+had a later log position, so no epoch started. The site's disks had its publication of s1, and both had lost the confirmation. A request
+was admitted on s0 during the cold start, and was drawn on s0 after the site had reported. Its document names s0, and its charges are right.
+
+Every party had the state of a power failure during an unconfirmed publication, in which that answer is correct. The product is unchanged.
+Unlike the [proven limits](../rollback-limits.md), this is a choice: the coordinator could refuse each request of a cold start whose site
+then reports another snapshot, at the price of refusals after a plain reboot. That was not built.
+
+Commit 477daa0e made the model accept this case. That excused an avoidable violation, so it was reverted, and `test_repair_checks.py`
+expects the seed to fail.

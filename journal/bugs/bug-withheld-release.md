@@ -13,4 +13,4 @@ Only a party outside the coalition could attest the commit and deliver the docum
 majority of sites that holds shares of each site's key. But such a majority could open a partial release, which today
 even all other sites together cannot.
 
-**Test.** `test_last_site_cannot_open_a_release_without_committing` in `tests/protocol/test_trust_limits.py`, expected to fail.
+**Test.** `test_limit_last_site_opens_a_release_without_committing` in `tests/protocol/test_trust_limits.py`.

@@ -154,7 +154,8 @@ class VocabularySync:
         config, peer_client = self._config, self._transport.create_rpc_client()
         coordinator_client = self._transport.create_download_client()
         peers = [name for name in config.peers if name != config.name]
-        coordinators = random.sample(list(config.coordinators), len(config.coordinators))
+        coordinators = list(self._transport.addresses.get_coordinator_names())
+        random.shuffle(coordinators)
         sources: list[BlockSource] = [
             partial(client.call, name, READ_METHOD)
             for client, names in ((peer_client, peers), (coordinator_client, coordinators))

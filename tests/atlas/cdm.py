@@ -17,8 +17,8 @@ from stickystats.atlas.omop import CDM_TABLES, PERSON_SOURCES
 from tests.support.events.fixtures import MemoryVocabulary
 from tests.support.oracle import connect_database
 
-# Each concept has one descendant and one source concept, at these offsets from its id.
-CHILD_OFFSET, SOURCE_OFFSET = 10**9, 11 * 10**8
+# Each concept has one descendant and one source concept, whose ids differ from its own in one bit.
+CHILD_MASK, SOURCE_MASK = 2**29, 2**28
 _OTHER_TABLES = "person provider care_site concept concept_ancestor concept_relationship"
 _SQL_TYPES = {"integer": "BIGINT", "date": "DATE", "float": "DOUBLE"}
 _DAYS = (1, 2, 7, 14, 30, 31, 90, 180, 365, 366, 700)
@@ -36,9 +36,8 @@ def read_cdm_fields():
     return tables
 
 
-def generate_database(definition, person_count, seed):
-    """The rows have same-day ties, nulls, gaps in observation, and ends before their starts."""
-    rows_by_table = _RowGenerator(definition, seed).generate_tables(person_count)
+def create_database():
+    """Return a connection to empty tables of the CDM, and those that Circe writes."""
     connection = connect_database()
     connection.execute(
         "CREATE TABLE cohort (cohort_definition_id BIGINT, subject_id BIGINT, "
@@ -47,8 +46,15 @@ def generate_database(definition, person_count, seed):
     )
     for table, fields in read_cdm_fields().items():
         connection.execute(f"CREATE TABLE {table} ({', '.join(map(' '.join, fields.items()))})")
-        if rows_by_table[table]:
-            connection.register("new_rows", pa.Table.from_pylist(rows_by_table[table]))
+    return connection
+
+
+def generate_database(definition, person_count, seed):
+    """The rows have same-day ties, nulls, gaps in observation, and ends before their starts."""
+    connection = create_database()
+    for table, rows in _RowGenerator(definition, seed).generate_tables(person_count).items():
+        if rows:
+            connection.register("new_rows", pa.Table.from_pylist(rows))
             connection.execute(f"INSERT INTO {table} BY NAME FROM new_rows")
     return connection
 
@@ -157,7 +163,7 @@ class _RowGenerator:
 
     def add_vocabulary(self):
         for concept in sorted({item for members in self.set_members.values() for item in members}):
-            child, source = concept + CHILD_OFFSET, concept + SOURCE_OFFSET
+            child, source = concept ^ CHILD_MASK, concept ^ SOURCE_MASK
             self.tables["concept"] += [{"concept_id": item} for item in (concept, child, source)]
             self.tables["concept_ancestor"] += [
                 {"ancestor_concept_id": concept, "descendant_concept_id": item}
@@ -176,7 +182,7 @@ class _RowGenerator:
 
         set_concepts = list_members(_find_values(criterion, "CodesetId|(?!ValueAs|Route).*Concept"))
         listed_concepts = list(_find_values(criterion, "CONCEPT_ID")) or set_concepts
-        offsets = (0, 0, 0, 0, CHILD_OFFSET, SOURCE_OFFSET)
+        masks = (0, 0, 0, 0, CHILD_MASK, SOURCE_MASK)
         bounds = [x for x in _find_values(criterion, "Value|Extent") if not isinstance(x, str)]
         numbers = [
             bound * factor for bound in bounds or [2] for factor in (-1, 0, 0.5, 1, 1, 1.5, 4)
@@ -187,9 +193,7 @@ class _RowGenerator:
             if re.search("(unit|value_as|_type)_concept_id", field):
                 choices[field] = [None, 1, *listed_concepts * 2]
             elif field.endswith("_concept_id"):
-                choices[field] = [
-                    concept + offset for concept in set_concepts for offset in offsets
-                ]
+                choices[field] = [concept ^ mask for concept in set_concepts for mask in masks]
                 is_required = table in CDM_TABLES and field == CDM_TABLES[table].sources.get("code")
                 choices[field] += [1 if is_required else None, 1, *listed_concepts[:3] * 2]
             elif field in ("provider_id", "care_site_id"):

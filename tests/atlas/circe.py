@@ -55,14 +55,19 @@ class _RandomTieEvaluator(Evaluator):
         ]
 
 
-def run_circe(connection, sql):
-    """Return each person's sorted (start, end) pairs. `sql` is in Circe's template dialect."""
+def translate_sql(sql):
+    """Translate Circe's template dialect to DuckDB's."""
     schemas = {
         f"{name}_database_schema": "main" for name in ("cdm", "vocabulary", "target", "results")
     }
     sql = sql.replace("{1 != 0 & ", "{0 != 0 & ")  # Omits the statistics of inclusion rules.
     sql = render(sql, target_cohort_table="cohort", target_cohort_id=1, generateStats=0, **schemas)
-    connection.execute(translate(sql, "duckdb"))
+    return translate(sql, "duckdb")
+
+
+def run_circe(connection, sql):
+    """Return each person's sorted (start, end) pairs. `sql` is in Circe's template dialect."""
+    connection.execute(translate_sql(sql))
     eras = defaultdict(list)
     for _, person_id, start, end in connection.execute("FROM cohort ORDER BY ALL").fetchall():
         eras[person_id].append((parse_date(start), parse_date(end)))
@@ -115,17 +120,21 @@ def compare_definition(definition, person_count, seed, sql=None):
         return compare_eras(definition, connection, expected_eras)
 
 
+def read_sql(arguments, path):
+    directory = arguments.sql_directory
+    return directory and (directory / f"{path.stem}.sql").read_text("utf-8")
+
+
 def _compare_file(arguments, path):
-    sql = arguments.sql_directory and (arguments.sql_directory / f"{path.stem}.sql").read_text(
-        "utf-8"
-    )
+    sql = read_sql(arguments, path)
     try:
         return compare_definition(json.loads(path.read_bytes()), arguments.persons, path.stem, sql)
     except InvalidRequest as error:
         return error
 
 
-def main():
+def parse_arguments():
+    """Return the arguments, and the paths of the definitions."""
     parser = argparse.ArgumentParser(description="Compare imported definitions with Circe's SQL.")
     parser.add_argument("definition_directory", type=Path)
     parser.add_argument("--sql-directory", type=Path)
@@ -134,6 +143,11 @@ def main():
     arguments = parser.parse_args()
     if not (paths := sorted(arguments.definition_directory.glob("*.json"))):
         parser.error(f"{arguments.definition_directory} has no .json file")
+    return arguments, paths
+
+
+def main():
+    arguments, paths = parse_arguments()
     totals = Counter()
     with ProcessPoolExecutor(arguments.processes) as executor:
         results = executor.map(partial(_compare_file, arguments), paths)

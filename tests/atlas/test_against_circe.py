@@ -13,6 +13,7 @@ from tests.atlas.definitions import (
     build_group,
     list_supported_fields,
 )
+from tests.atlas.network import compare_release
 
 PERSON_COUNT = 60
 # Each entry date is then an era of its own, so no era hides a wrongly selected event.
@@ -69,3 +70,11 @@ def test_each_counted_column(domain_name, columns):
 
 def test_random_definitions():
     check_definitions([DefinitionGenerator(seed).generate_definition() for seed in range(40)])
+
+
+def test_release_of_an_omop_export_has_circes_totals(tmp_path):
+    rule = build_group(build_count({"ConditionOccurrence": {"CodesetId": 1}}, -365, 0))
+    definition = build_definition({"DrugExposure": {"CodesetId": 0}}, AdditionalCriteria=rule)
+    actual, expected = compare_release(definition, 150, 0, tmp_path)
+    assert actual == expected
+    assert all(expected)

@@ -243,8 +243,7 @@ def test_mutated_definition_is_refused_or_compiles():
 
 
 @pytest.mark.parametrize("level_count", [1, 3])
-def test_only_the_work_limit_refuses_66_costly_criteria(level_count, monkeypatch):
-    monkeypatch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
+def test_66_costly_criteria_are_within_the_work_limit(level_count):
     ages = iter(range(66))
 
     def build_criterion(**fields):

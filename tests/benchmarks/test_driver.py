@@ -80,3 +80,11 @@ def test_a_refused_connection_fails_over_to_the_next_url(server_url):
         urls = [f"http://127.0.0.1:{unlistening_socket.getsockname()[1]}", server_url]
         (outcome,) = run_calls(create_calls(b"publish"), DriverOptions(urls, None, timeout_s=60))
     assert (outcome.status, outcome.reconnect_count) == (PUBLISHED, 1)
+
+
+def test_health_checks_move_calls_off_a_silent_coordinator(server_url):
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        urls = [f"http://127.0.0.1:{silent_server.getsockname()[1]}", server_url]
+        calls = [Call(due_s, 0, "token", b"publish") for due_s in (0, 1)]
+        outcomes = run_calls(calls, DriverOptions(urls, None, timeout_s=20, checks_health=True))
+    assert [outcome.status for outcome in outcomes] == [PUBLISHED, PUBLISHED]

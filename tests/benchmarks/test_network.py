@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 
 import pytest
+import zstandard
 
 from benchmarks.checks.answers import check_answers, inspect_release
 from benchmarks.checks.ledgers import check_ledgers, wait_for_settled_budgets
@@ -45,7 +46,7 @@ def alter_count(session, site_offset, pooled_offset):
     for site in result["sites"].values():
         site["values"][0] += site_offset
     result["pooled"] = [{key: value + pooled_offset for key, value in result["pooled"][0].items()}]
-    return replace(release, document=json.dumps(document).encode())
+    return replace(release, frame=zstandard.compress(json.dumps(document).encode()))
 
 
 def test_every_release_is_timed_and_checked(session):
@@ -114,3 +115,18 @@ def test_the_python_client_gets_documents_that_pass_the_checks(session):
     assert [outcome.status for outcome in load.outcomes] == ["published"] * 10
     check_answers(session)
     assert session.failures == []
+
+
+def test_totals_views_are_timed_and_their_full_documents_are_checked(session):
+    session.releases.clear()
+    load = session.run_poisson_load("totals", 20, 0.5, uses_totals_view=True)
+    assert [b"signature" in outcome.document for outcome in load.outcomes] == [False] * 10
+    assert len(check_answers(session)) == 10
+    assert session.failures == []
+
+
+def test_a_totals_view_that_differs_from_its_document_is_detected(session, monkeypatch):
+    monkeypatch.setattr("benchmarks.session.extract_totals", lambda document: document)
+    session.run_poisson_load("totals", 2, 0.5, uses_totals_view=True)
+    (failure,) = session.failures
+    assert failure.startswith("the totals view differs")

@@ -9,7 +9,7 @@ from unittest.mock import MagicMock
 import pytest
 import typer
 
-from stickystats.cli.analyst import requests
+from stickystats.cli.analyst import datasets
 from stickystats.cli.common.client_options import EXIT_REFUSED, open_client
 from stickystats.cli.common.output import print_json, print_release
 from stickystats.cli.operator import ledgers
@@ -73,8 +73,10 @@ def test_progress_line_is_escaped(capsys):
 
 def test_dataset_list_is_escaped(monkeypatch, capsys):
     schema = {"columns": {TEXT: {"type": "codes", "system": TEXT}}}
-    dataset = SimpleNamespace(name=TEXT, snapshot=TEXT, schema=schema, sites=[])
+    dataset = SimpleNamespace(
+        name=TEXT, snapshot=TEXT, schema=schema, sites=[], default_margin=None
+    )
     client = SimpleNamespace(list_datasets=lambda: [dataset])
-    monkeypatch.setattr(requests, "open_client", lambda config: nullcontext(client))
-    requests.list_datasets()
+    monkeypatch.setattr(datasets, "open_client", lambda config: nullcontext(client))
+    datasets.list_datasets()
     assert_escaped(capsys.readouterr().out)

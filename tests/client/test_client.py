@@ -434,7 +434,7 @@ def test_estimate_keeps_its_warnings(start_server, capsys):
     statistic = {"definition": {}, "description": "count", "cost": "1", "is_charged": False}
     statistic |= {"margin": 1, "site_margin": 1, "cell_count": 1, "warnings": [warning]}
     body = {"id": "aa", "snapshot": "bb", "saved": False, "unit": "rho", "cost": "1"}
-    body |= {"statistics": [statistic], "refusals": [], "earlier": None}
+    body |= {"statistics": [statistic], "refusals": [], "earlier": None, "more_precise": None}
     client = Client([start_server((200, body, {})).url], "secret")
     estimate = client.estimate("patients", [Count(rho=1)])
     print_json(estimate)

@@ -11,7 +11,7 @@ from stickystats.cluster import processes
 from stickystats.cluster.certificates.credentials import renew_certificates
 from stickystats.cluster.monitoring import status
 from stickystats.runtime.reinstatement import reinstate_files
-from stickystats.site.server.unconfirmed_changes import read_unconfirmed_events
+from stickystats.site.server.steward.unconfirmed_changes import read_unconfirmed_events
 from stickystats.store.source_listing import list_data_files
 from tests.cluster.test_interrupted_commands import create_cluster
 

@@ -1,7 +1,7 @@
 """Logs that released versions wrote replay with equal results, wherever the checkpoint falls.
 
 `python -m tests.faults.upgrade_replay OLD_CHECKOUT --first 106 --count 16 --output FILE` made each.
-That of 0.6.0 has `--count 37`, which covers every preset.
+That of 0.6.0 has `--count 37`, which covers every preset, and that of 0.7.0 `--count 19`.
 """
 
 import lzma
@@ -13,7 +13,7 @@ import pytest
 from tests.faults.upgrade_replay import compare_log
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("version", [f"0.{minor}.0" for minor in range(1, 8)])
 def test_logs_replay_with_equal_results(version):
     encoded = Path(__file__).with_name(f"logs-{version}.msgpack.xz").read_bytes()
     logs = msgspec.msgpack.decode(lzma.decompress(encoded))

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.server.stores import StoreDirectory, UnverifiedStore
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server.storage.store_sync import StoreSync
+from stickystats.site.server.storage.stores import StoreDirectory, UnverifiedStore
 from stickystats.store.build import migration
 from stickystats.store.build.migration import (
     ACCEPTED_ROWS_NAME,

@@ -10,7 +10,7 @@ from tests.compatibility.stored_cluster import read_ledgers, request_document
 from tests.support.network import run_command
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("version", [f"0.{minor}.0" for minor in range(1, 8)])
 def test_stored_cluster_gives_the_same_answers(version, tmp_path):
     archive_path = Path(__file__).with_name(f"{version}.tar.xz")
     with stored_cluster.start_stored_cluster(archive_path, tmp_path) as (network, expected):
@@ -26,7 +26,7 @@ def test_stored_cluster_gives_the_same_answers(version, tmp_path):
         assert read_ledgers(network) == expected["ledgers"]
 
         # The exports are on the file system of the machine that made the archive.
-        for site in network.sites if version == "0.6.0" else ():
+        for site in network.sites if version >= "0.6.0" else ():
             arguments = (network.directory / site, "--dataset", network.dataset, "--yes")
             run_command("site", "unwatch", *arguments)
         first_time = request_document(network, stored_cluster.UNASKED_STATISTICS)

@@ -1,6 +1,6 @@
 import pytest
 
-from stickystats.consensus.comparison import LogicalView
+from stickystats.consensus.comparison import RANGE_RECORD_COUNT, LogicalView
 from stickystats.consensus.messages import Digest, Row
 from tests.support.raft_cluster import RaftCluster
 
@@ -105,6 +105,19 @@ def test_records_are_compared_while_a_replica_is_down(replica_count, monkeypatch
     cluster.run_for(5000)
     assert cluster.nodes["a"].replica.comparison.differing_names == {"b"}
     assert list_diverged_names(cluster) == ([] if replica_count == 3 else ["b"])
+
+
+def test_pass_compares_up_to_160_records_a_second():
+    cluster, keys = start_group(), set()
+    commit_commands(cluster, 800)
+    for name in cluster.nodes:
+        cluster.crash(name)
+    for name in cluster.nodes:
+        start_replica(cluster, name, lambda key, value: keys.add(key))
+    while not keys:
+        cluster.run_for(50)
+    cluster.run_for(3000)
+    assert 3 * 120 <= len(keys) <= 3 * 160 + RANGE_RECORD_COUNT
 
 
 @pytest.mark.parametrize("outage_ms", [0, 4000, 20_000])

@@ -9,9 +9,9 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from stickystats.consensus import paths
 from stickystats.consensus.interface import Peer
-from stickystats.consensus.paths import PATH_PREFIX, Ping, Pong
+from stickystats.consensus.leadership import paths
+from stickystats.consensus.leadership.paths import PATH_PREFIX, Ping, Pong
 from stickystats.consensus.settings import Settings
 from tests.support.raft_cluster import RaftCluster
 

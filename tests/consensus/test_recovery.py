@@ -4,13 +4,13 @@ from random import Random
 
 import pytest
 
-from stickystats.consensus import segments
 from stickystats.consensus.errors import DamagedState, UnrecoverableState, UnsupportedFormat
 from stickystats.consensus.messages import ReadReply
 from stickystats.consensus.reads import Reads
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.settings import Settings
-from stickystats.consensus.witness import WITNESS_VERSION
+from stickystats.consensus.storage import segments
+from stickystats.consensus.storage.witness import WITNESS_VERSION
 from tests.support.memory_disk import Files, MemoryDisk, MemorySegments
 from tests.support.raft_cluster import start_group
 

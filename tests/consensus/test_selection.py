@@ -7,10 +7,10 @@ from random import Random
 import pytest
 
 from stickystats.consensus.interface import Peer
+from stickystats.consensus.leadership.predecessor import HOLD_DOWN_MS
+from stickystats.consensus.leadership.selection import FAILBACK_DELAY_MS
 from stickystats.consensus.messages import Keepalive, Probe
-from stickystats.consensus.predecessor import HOLD_DOWN_MS
 from stickystats.consensus.replica import Replica
-from stickystats.consensus.selection import FAILBACK_DELAY_MS
 from stickystats.consensus.settings import Settings
 from tests.support.memory_disk import MemoryDisk
 from tests.support.raft_cluster import HashChain, Node, RaftCluster

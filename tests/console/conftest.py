@@ -1,5 +1,7 @@
 """Each test that takes `page` runs in Chromium and in Firefox, against real processes."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -8,6 +10,11 @@ from tests.support.browser import EXECUTABLE_NAMES, find_browser, start_browser
 from tests.support.network import start_network
 
 TIMEOUT_MS = 60_000
+# What Chromium logs for a failed call, and Firefox for a failed connection to another replica.
+# A response that lacks its CORS headers gets another reason, which fails the test.
+FAILED_CALL_PATTERN = re.compile(
+    r"^Failed to load resource|\(Reason: CORS request did not succeed\)\. Status code: \(null\)"
+)
 RECORD_VIOLATIONS = """addEventListener("securitypolicyviolation", (event) => {
   throw new Error(`${event.violatedDirective} blocked ${event.blockedURI}`);
 })"""
@@ -60,6 +67,6 @@ def page(browser, network):
         page.on("request", lambda request: urls.append(request.url))
         yield page
         assert page.locator("main img, dialog img").count() == 0
-    assert [text for text in errors if not text.startswith("Failed to load resource")] == []
+    assert [text for text in errors if not FAILED_CALL_PATTERN.search(text)] == []
     assert all(url.removeprefix("blob:").startswith(tuple(network.urls.values())) for url in urls)
     assert not any(network.token in url for url in urls)

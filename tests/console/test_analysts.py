@@ -188,7 +188,7 @@ def test_unanswered_change_is_reported_after_leaving_the_page(page, network, cha
           : fetch(url, options);
     }""")
     if change == "creation":
-        page.get_by_label("Name").fill("grace")
+        page.get_by_label("Name").fill("unanswered")
         get_button(page, "Create").click()
     else:
         get_button(page, f"Revoke: {change}").click()

@@ -263,7 +263,8 @@ def test_pooled_release_is_requested_verified_and_reopened(page, network):
     margin = document["statistics"][0]["pooled"][-1]["high"] - final_count
     expect(page.locator(".attrition td.number").last).to_have_text(f"{final_count:,} ±{margin}")
     expect(page.get_by_text("By site")).to_have_count(0)
-    assert list(download_csv(page)[0]) == ["case", "estimate", "low", "high"]
+    assert list(download_csv(page)[0])[:4] == ["case", "estimate", "low", "high"]
+    assert not set(network.sites) & set(download_csv(page)[0])
 
     masked = document["masked"]["site-01"]
     for keys, value, expected_text in (

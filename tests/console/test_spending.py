@@ -73,7 +73,7 @@ def test_retry_that_is_not_cancelled_releases(page, network):
 
 
 def test_cancellation_says_if_the_request_may_have_arrived(page, network):
-    start_retries(page, network, "age = 14", "**/v1/releases?wait=0")
+    start_retries(page, network, "age = 14", "**/v1/releases?view=totals&wait=0")
     get_button(page, "Cancel sending").click()
     expect(page.get_by_role("status")).to_contain_text("is charged if it arrived")
     page.get_by_role("link", name="Check whether it did").click()
@@ -81,7 +81,7 @@ def test_cancellation_says_if_the_request_may_have_arrived(page, network):
 
 
 def test_unanswered_request_is_reported_after_leaving_the_page(page, network):
-    start_retries(page, network, "age = 14", "**/v1/releases?wait=0")
+    start_retries(page, network, "age = 14", "**/v1/releases?view=totals&wait=0")
     page.get_by_role("link", name="Catalogue").click()
     expect(page.get_by_role("alert")).to_contain_text("is charged if it arrived")
 
@@ -97,7 +97,7 @@ def test_enter_directly_after_an_edit_releases_the_edited_request(page, network)
 @pytest.mark.parametrize("is_saved", [False, True])
 def test_cost_above_the_one_on_display_needs_a_confirmation(page, network, is_saved):
     if is_saved:
-        network.request_release([{"kind": "count", "where": "age >= 50", "margin": 100}])
+        network.request_release([{"kind": "count", "where": "age >= 50", "margin": 62}])
     descriptions = list_descriptions(network)
     sign_in(page, network.url, network.token)
     page.get_by_label("Where").fill("age >= 50")
@@ -142,8 +142,8 @@ def test_cells_that_must_be_empty_need_a_confirmation(page, network):
 
 def test_retries_of_a_request_are_copies_of_one_call(page, network):
     requests = []
-    page.on("request", lambda item: item.url.endswith("?wait=0") and requests.append(item))
-    start_retries(page, network, "age = 18", "**/v1/releases?wait=0")
+    page.on("request", lambda item: item.url.endswith("&wait=0") and requests.append(item))
+    start_retries(page, network, "age = 18", "**/v1/releases?view=totals&wait=0")
     page.unroute_all(behavior="ignoreErrors")
     wait_for_release(page, network)
     call_ids = [request.headers["call-id"] for request in requests]

@@ -18,17 +18,22 @@ from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
 from stickystats.protocol.document import InvalidDocument
 from stickystats.protocol.document_verification import verify_document
+from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults import (
     availability_checks,
+    cancellation_checks,
     disks,
     drift_checks,
     ledger_checks,
+    outage_checks,
     pooled_checks,
     quota_checks,
+    totals_checks,
 )
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release, is_forbidden, is_rejected
+from tests.faults.injector import COORDINATOR_ROLLBACKS
 from tests.faults.processes import create_process_pool
 from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
 from tests.support import oracle
@@ -36,6 +41,7 @@ from tests.support import oracle
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites", "earlier"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
+_COLD_START_FAULTS = ("reboot_group", "cut_power", "lose_copy", *COORDINATOR_ROLLBACKS)
 
 
 def check_documents_are_complete(history: History) -> Iterator[str]:
@@ -136,6 +142,7 @@ def check_estimates_find_saved_releases(history: History) -> Iterator[str]:
         expected = {"id": estimate.release_id, "saved": True, "cost": "0", "refusals": []}
         actual = {name: estimate.fields.get(name) for name in expected}
         may_be_lost = history.overlaps_action("repair", estimate.start_s, estimate.start_s)
+        may_be_lost |= estimate.release_id in history.forgotten_releases
         if estimate.status not in (0, 429, 503) and actual != expected and not may_be_lost:
             yield f"the release was saved, but then: {estimate}"
 
@@ -146,6 +153,8 @@ def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
         calls = history.calls_by_release[release.id]
         if len({call.document_digest for call in calls} - {None}) > 1:
             yield f"release {release.id} has several documents"
+        if history.forgotten_releases.get(release.id, release).document != release.document:
+            yield f"release {release.id} has another document after the restore of both sides"
         snapshot = release.document["snapshot"]
         pinned_posts = [
             call
@@ -170,7 +179,7 @@ def check_saved_releases_stay_identical(history: History) -> Iterator[str]:
 def check_draws_are_sticky(history: History) -> Iterator[str]:
     """Every wording gets the same statistics, and a draw has one value in every release."""
     values_by_draw = {}
-    for release in history.releases.values():
+    for release in (*history.forgotten_releases.values(), *history.releases.values()):
         for call in history.calls_by_release[release.id]:
             if call.method == "POST" and (
                 history.request_ids[call.request_number] != release.statistic_ids
@@ -210,12 +219,39 @@ def check_idempotency_keys(history: History) -> Iterator[str]:
 
 def check_requests_publish_once(history: History) -> Iterator[str]:
     """A POST publishes at most one release, and so do all the POSTs with one key."""
-    release_counts = Counter(release.statistic_ids for release in history.releases.values())
+    release_counts = Counter(
+        release.statistic_ids
+        for release in history.releases.values()
+        if not _may_be_late_document(history, release)
+    )
     for statistic_ids, release_count in release_counts.items():
         posts = [call for call in history.posts[statistic_ids] if not is_rejected(call)]
         keys = {(x.analyst, x.idempotency_key or index) for index, x in enumerate(posts)}
         if release_count > len(keys) + len(keys & history.lost_keys):
             yield f"{release_count} releases were published for {posts}"
+
+
+def _may_be_late_document(history: History, release: Release) -> bool:
+    """Return whether it was open at a coordinator's reboot, and a drop then gave it a successor.
+
+    It keeps its own document if every site had committed it, as docs/guarantees.md states.
+    """
+    start_s = history.get_first_post_s(release.statistic_ids)
+    end_s = history.publication_deadlines_s.get(release.id, release.first_seen_s)
+    return any(
+        fault.kind in _COLD_START_FAULTS
+        and fault.nodes[0].startswith(COORDINATOR_GROUP)
+        and start_s < fault.end_s
+        and any(
+            drop.site in release.snapshots.keys() - successor.snapshots.keys()
+            for drop in history.get_actions("drop")
+            if fault.start_s < drop.end_s and drop.start_s < end_s
+            for successor in history.releases.values()
+            if successor.statistic_ids == release.statistic_ids
+            and successor.snapshots.items() < release.snapshots.items()
+        )
+        for fault in history.faults
+    )
 
 
 def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
@@ -236,7 +272,7 @@ def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
 def check_policies_are_enforced(history: History) -> Iterator[str]:
     for release in history.releases.values():
         interval_s = (history.get_first_post_s(release.statistic_ids), release.first_seen_s)
-        statistics = [history.statistics[item] for item in release.statistic_ids]
+        statistics = list(filter(None, map(history.statistics.get, release.statistic_ids)))
         analysts = {x.analyst for x in history.posts[release.statistic_ids] if not is_rejected(x)}
         for site in release.snapshots:
             changes = history.actions["policy", site]
@@ -287,8 +323,9 @@ def check_accepted_requests_finish(history: History) -> Iterator[str]:
 
 
 def check_snapshot_order(history: History) -> Iterator[str]:
-    """A release is on the pinned snapshot, or on one that was current and is not retired."""
-    snapshots_by_id = {x.document["snapshot"]: x.snapshots for x in history.releases.values()}
+    """A release has its pin's sites, keys and snapshots, or else current ones; none is retired."""
+    snapshots_by_id = {key: x.snapshots for key, x in history.pinnable_releases.items()}
+    inputs_by_id = {key: history.get_site_inputs(x) for key, x in history.pinnable_releases.items()}
     key_start_times_s: dict[tuple[str, str], float] = {}
     for call in sorted(history.calls, key=lambda call: call.start_s):
         release = history.releases.get(call.release_id)
@@ -297,8 +334,10 @@ def check_snapshot_order(history: History) -> Iterator[str]:
             start_s = key_start_times_s.setdefault((call.analyst, call.idempotency_key), start_s)
         if call.method != "POST" or release is None:
             continue
-        if call.snapshot not in (None, release.document["snapshot"]) and not _is_successor(
-            history, release, snapshots_by_id.get(call.snapshot, {})
+        if not (
+            call.snapshot is None
+            or inputs_by_id.get(call.snapshot) == inputs_by_id[release.document["snapshot"]]
+            or _is_successor(history, release, snapshots_by_id.get(call.snapshot, {}))
         ):
             yield f"release {release.id} is not on the pinned snapshot of {call}"
         for site, snapshot in release.snapshots.items() if call.snapshot is None else ():
@@ -313,12 +352,11 @@ def check_snapshot_order(history: History) -> Iterator[str]:
 
 
 def _is_successor(history: History, release: Release, pinned: dict[str, str]) -> bool:
-    """Return whether `release` has the `pinned` snapshots, without those of a dropped site."""
-    is_dropped = any(
-        drop.site in pinned and drop.start_s < release.first_seen_s
-        for drop in history.get_actions("drop")
+    """Return whether `release` has the `pinned` snapshots, without those of dropped sites."""
+    return release.snapshots.items() < pinned.items() and all(
+        any(drop.start_s < release.first_seen_s for drop in history.actions["drop", site])
+        for site in pinned.keys() - release.snapshots.keys()
     )
-    return is_dropped and all(pinned.get(site, x) == x for site, x in release.snapshots.items())
 
 
 def check_values(history: History, source_directory: Path) -> Iterator[str]:
@@ -366,6 +404,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P1", check_documents_are_complete),
     ("P1", ledger_checks.check_charges_precede_documents),
     ("P2", check_saved_releases_stay_identical),
+    ("P2", totals_checks.check_totals_match_documents),
     ("P2", ledger_checks.check_ledgers_lose_nothing),
     ("P2", availability_checks.check_saved_releases_stay_readable),
     ("P2", check_estimates_find_saved_releases),
@@ -381,8 +420,11 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P4", quota_checks.check_quota_charges),
     ("P4", ledger_checks.check_refusals_have_a_cause),
     ("P4", check_refused_requests_stay_unpublished),
+    ("P4", cancellation_checks.check_cancellations_take_effect),
+    ("P4", outage_checks.check_equal_rosters_share_releases),
     ("P5", drift_checks.check_drift_refuses_new_releases),
     ("P6", check_other_responses_have_no_values),
+    ("P6", outage_checks.check_missing_sites_are_named),
     ("API", check_revoked_tokens_are_refused),
     ("API", check_invalid_requests_are_rejected),
     ("P7", check_accepted_requests_finish),
@@ -390,6 +432,7 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P7", check_no_failure_was_observed),
     ("P8", check_snapshot_order),
     ("P8", check_roster_order),
+    ("P8", outage_checks.check_pins_work_after_a_return),
     ("P8", check_policies_are_enforced),
     ("P8", ledger_checks.check_ledgers_agree),
     ("P8", disks.check_stores_match_snapshots),

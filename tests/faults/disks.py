@@ -22,11 +22,11 @@ import uvloop
 from benchmarks.traffic import DATASET
 from stickystats.cluster.monitoring.status import Node, StatusClient, list_nodes
 from stickystats.cluster.processes import select_nodes
-from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.storage.disk import get_first_revision
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.steward.operations import get_dataset_status
 from tests.faults.history import History
 from tests.faults.record import Disk, Failure, encode_events

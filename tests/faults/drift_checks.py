@@ -5,8 +5,9 @@ A drift's value names the replica on whose machine the file changed. It is empty
 
 from collections.abc import Iterator
 
+from stickystats.site.state.policy import STORE_LOST_REFUSAL
 from tests.faults.history import History, Release, is_rejected
-from tests.faults.record import Action
+from tests.faults.record import Action, Call
 
 BACKGROUND_CHECK_INTERVAL_S = 1.0  # As docs/steward.md states it.
 WRITE_DURATION_S = 0.5  # A drift's interval excludes the writes that begin and end it.
@@ -35,12 +36,14 @@ def _is_requested_before(history: History, release: Release, drift: Action) -> b
     )
 
 
-def list_possible_drifts(history: History, site: str, start_s: float, end_s: float) -> list[Action]:
-    """Return the actions for which `site` can have refused with `data_drift` in an interval."""
+def list_possible_drifts(history: History, site: str, start_s: float, call: Call) -> list[Action]:
+    """Return the actions since `start_s` for which `site` can have refused `call` for drift."""
+    is_store_lost = STORE_LOST_REFUSAL.detail in call.fields.get("detail", "")
     return [
         action
-        for action in history.actions["drift", site] + history.actions["store_loss", site]
-        if action.start_s - WRITE_DURATION_S < end_s
+        for kind in ("drift", "drift_recovery", *["store_loss"] * is_store_lost)
+        for action in history.actions[kind, site]
+        if action.start_s - WRITE_DURATION_S < call.end_s
         and start_s < _get_drift_end_s(history, action) + WRITE_DURATION_S
     ]
 

@@ -1,16 +1,17 @@
 """Indexes of a record, shared by the checks of the promises."""
 
 import json
+import math
 import re
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
 
-from benchmarks.native_site import SCHEMA_TEXT
 from benchmarks.traffic import DATASET
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_draw_id, get_statistic_id
@@ -18,9 +19,11 @@ from stickystats.query.request import Pooling, canonicalize_request, decode_requ
 from stickystats.query.schema.model import parse_schema
 from stickystats.query.statistics.codec import encode_statistic
 from stickystats.query.statistics.pooled import PooledMechanism, read_mechanism
+from tests.faults.events import EVENT_SCHEMA_TEXT
 from tests.faults.record import (
     Action,
     Call,
+    Cancellation,
     Catalogue,
     CoordinatorSample,
     Fault,
@@ -71,7 +74,7 @@ def is_forbidden(policy: str, statistics: list[Json], analyst: str) -> bool:
     if kind == "forbid":
         return bool(re.search(rf"\b{value}\b", json.dumps(statistics)))
     if kind == "cap":
-        return max(map(get_cost, statistics)) > Decimal(value)
+        return max(map(get_cost, statistics), default=0) > Decimal(value)
     return analyst == value if kind == "block" else kind in ("pause", "purpose")
 
 
@@ -82,8 +85,8 @@ def is_rejected(call: Call) -> bool:
 class History:
     def __init__(self, record: Record):
         self.record = record
-        self.calls: list[Call] = sorted(record.select_events(Call), key=lambda call: call.end_s)
         self.faults: list[Fault] = sorted(record.select_events(Fault), key=lambda x: x.start_s)
+        self.cancellations: list[Cancellation] = record.select_events(Cancellation)
         (self.catalogue,) = record.select_events(Catalogue)
         self.lineage = bytes.fromhex(next(iter(self.catalogue.rosters.values()))["lineage"])
         self.site_samples: dict[str, list[SiteSample]] = defaultdict(list)
@@ -97,6 +100,16 @@ class History:
             for sample in record.select_events(CoordinatorSample)
             if not self.overlaps_action("repair", sample.start_s, sample.end_s)
         ]
+        self.forgotten_releases: dict[str, Release] = {}  # See `_forget_document`.
+        self.pinnable_releases: dict[str, Release] = {}  # By network snapshot id: one that has it.
+        self._first_seen_times_s: dict[str, float] = {}
+        calls = sorted(record.select_events(Call), key=lambda call: call.end_s)
+        # These rejections are documented, and have no effect.
+        calls = [x for x in calls if not (self._is_suspended(x) or self._lacks_cohort(x))]
+        calls = list(map(self._forget_document, calls))
+        # Only a totals view can lack the digest: no read returned its release's document.
+        self.unmatched_views = [x for x in calls if x.status == 200 and not x.document_digest]
+        self.calls: list[Call] = [x for x in calls if x.status != 200 or x.document_digest]
         self.lost_keys = self._find_lost_keys()
         self.statistics: dict[bytes, Json] = {}  # The analyst's first spelling, by statistic id.
         self.request_ids = {
@@ -116,6 +129,8 @@ class History:
         self.redirects = {x.release_id: x.fields["id"] for x in self.calls if x.status == 308}
         for call in self.calls:
             self._index_call(call)
+        self.pinnable_releases |= {x.document["snapshot"]: x for x in self.releases.values()}
+        self.publication_deadlines_s = self._find_publication_deadlines()
 
     def get_posts(self, call: Call) -> list[Call]:
         """Return every POST of the statistics that `call` is about."""
@@ -129,8 +144,37 @@ class History:
                 return self.posts[self.request_ids[other.request_number]]
         return []
 
+    def get_cancelled_post(self, cancellation: Cancellation) -> Call:
+        key = f"cancelled-key-{cancellation.request_number}"
+        posts = self.posts[self.request_ids[cancellation.request_number]]
+        return next(post for post in posts if post.idempotency_key == key)
+
+    def may_be_rolled_back(self, start_s: float, end_s: float) -> bool:
+        """Return whether the interval overlaps a loss of the coordinator's log, or its repair."""
+        return any(self.overlaps_action(kind, start_s, end_s) for kind in ("lost_log", "repair"))
+
+    def _is_suspended(self, call: Call) -> bool:
+        """Return whether it got 401 between a restore and the confirmation of its token."""
+        return call.status == 401 and any(
+            action.start_s < call.end_s and call.start_s < action.end_s
+            for action in self.actions["suspension", call.analyst]
+        )
+
+    def _lacks_cohort(self, call: Call) -> bool:
+        """Return whether it was rejected for a named cohort that a rollback can have lost."""
+        return call.status == 404 and any(
+            loss.start_s < save.end_s and save.start_s < loss.end_s and loss.start_s < call.end_s
+            for save in self.actions.get(("cohort", call.saved_cohort), ())
+            for loss in self.get_actions("lost_log")
+        )
+
     def get_first_post_s(self, statistic_ids: StatisticIds) -> float:
         return min((call.start_s for call in self.posts[statistic_ids]), default=0.0)
+
+    def get_site_inputs(self, release: Release) -> str:
+        """Return the names, keys and snapshots of its sites, which a returning roster keeps."""
+        members = self.catalogue.rosters[release.document["roster"]]["members"]
+        return repr((members, release.snapshots))
 
     def get_draws(self, release: Release, site: str) -> dict[str, bytes]:
         """Return the statistic id of each draw of `release` at `site`, by draw id."""
@@ -148,7 +192,9 @@ class History:
         return [get_draw_id(self.lineage, snapshot, item).hex() for item in ids]
 
     def get_cost(self, statistic_ids) -> Decimal:
-        return sum((get_cost(self.statistics[item]) for item in set(statistic_ids)), Decimal())
+        """`check_draws_are_sticky` reports a statistic that nobody requested."""
+        statistics = filter(None, map(self.statistics.get, set(statistic_ids)))
+        return sum(map(get_cost, statistics), Decimal())
 
     def get_possible_values(self, kind: str, site: str, start_s: float, end_s: float) -> set[str]:
         """Return the values that actions of `kind` can have left in force during an interval."""
@@ -173,14 +219,17 @@ class History:
 
     def iterate_interrupted_posts(self, action: Action) -> Iterator[Call]:
         for call in self.calls:
-            if call.method == "POST" and call.start_s < action.end_s:
-                outcomes = [call, *self.calls_by_release.get(call.release_id, ())]
-                if not any(
-                    x.status in (200, 409) and call.start_s <= x.start_s
-                    for x in outcomes
-                    if x.end_s < action.start_s
-                ):
-                    yield call
+            if call.method == "POST" and self.may_be_open(call, action.start_s, action.end_s):
+                yield call
+
+    def may_be_open(self, post: Call, start_s: float, end_s: float) -> bool:
+        """Return whether the request of `post` can have been pending during an interval."""
+        if post.start_s >= end_s or (is_rejected(post) and post.status != 409):
+            return False
+        return not any(
+            x.status in (200, 409) and post.start_s <= x.start_s and x.end_s < start_s
+            for x in (post, *self.calls_by_release.get(post.release_id, ()))
+        )
 
     def list_rolled_back_posts(self) -> list[Call]:
         """Return those that can have been open when the coordinator lost its latest entries."""
@@ -196,11 +245,8 @@ class History:
     def get_possible_snapshots(self, post: Call, site: str, deadline_s: float) -> set[str]:
         """Return the snapshots of `site` on which `post` can have been admitted by `deadline_s`."""
         if post.snapshot is not None:
-            return {
-                release.snapshots[site]
-                for release in self.releases.values()
-                if release.document["snapshot"] == post.snapshot and site in release.snapshots
-            }
+            pinned = self.pinnable_releases.get(post.snapshot)
+            return {pinned.snapshots[site]} if pinned and site in pinned.snapshots else set()
         # Without an outcome in the response, the admission can apply after the call.
         end_s = deadline_s if post.status in (0, 503) else min(post.end_s, deadline_s)
         return self.get_possible_values("publish", site, post.start_s, end_s)
@@ -209,6 +255,42 @@ class History:
         """Return the index of the first sample that began after `time_s`, or of the last one."""
         samples = self.site_samples[site]
         return min(bisect_left(samples, time_s, key=lambda x: x.start_s), len(samples) - 1)
+
+    def _forget_document(self, call: Call) -> Call:
+        """Replace a document with a 202 if a member's and the coordinator's backups can lack it.
+
+        Nobody then knows that it was published, so only another request publishes it again.
+        """
+        if call.status != 200:
+            return call
+        first_seen_s = self._first_seen_times_s.setdefault(call.release_id, call.end_s)
+        losses = [
+            loss
+            for loss in self.get_actions("lost_time")
+            if loss.start_s < first_seen_s and call.start_s < loss.end_s
+        ]
+        if not losses:
+            return call
+        release = self._decode_release(call)
+        if all(loss.site not in release.snapshots for loss in losses):
+            return call
+        self.pinnable_releases[release.document["snapshot"]] = release
+        if call.document_digest is not None:
+            self.forgotten_releases.setdefault(release.id, release)
+        fields = {"document_digest": None, "totals_digest": None, "fields": {"id": call.release_id}}
+        return msgspec.structs.replace(call, status=202, **fields)
+
+    def _find_publication_deadlines(self) -> dict[str, float]:
+        """Return by id when a client first had that release or a later one of the catalogue.
+
+        A repair lists a lost release again, so one that a rollback can have lost bounds no other.
+        """
+        deadlines_s, deadline_s = {}, math.inf
+        for release in filter(None, map(self.releases.get, self.catalogue.release_ids)):
+            deadlines_s[release.id] = min(deadline_s, release.first_seen_s)
+            if not self.may_be_rolled_back(release.first_seen_s, release.first_seen_s):
+                deadline_s = deadlines_s[release.id]
+        return deadlines_s
 
     def _find_lost_keys(self) -> set[tuple[str, str]]:
         """Return each analyst and idempotency key whose binding a rollback can have lost."""
@@ -225,10 +307,7 @@ class History:
 
     def _index_request(self, request: Request) -> StatisticIds:
         fields = {"dataset": DATASET, "output": request.output, "statistics": request.statistics}
-        decoded = decode_request(json.dumps(fields).encode())
-        pooling = Pooling("rho", 1, ANY_MECHANISM, CURRENT_FORM_VERSION)
-        canonical = canonicalize_request(decoded, _SCHEMA, pooling)
-        statistic_ids = tuple(get_statistic_id(encode_statistic(item)) for item in canonical)
+        statistic_ids = _list_statistic_ids(json.dumps(fields).encode())
         for statistic_id, statistic in zip(statistic_ids, request.statistics, strict=True):
             self.statistics.setdefault(statistic_id, statistic)
         return statistic_ids
@@ -239,18 +318,28 @@ class History:
         if call.release_id is not None:
             self.calls_by_release[call.release_id].append(call)
         if call.status == 200 and call.release_id not in self.releases:
-            encoded = self.record.documents[call.document_digest]
-            document = json.loads(encoded)
-            raw_statistics = msgspec.json.decode(encoded, type=_RawDocument).statistics
-            definitions = tuple(bytes(item.definition) for item in raw_statistics)
-            self.releases[call.release_id] = Release(
-                call.release_id,
-                document,
-                tuple(map(get_requested_id, definitions)),
-                {site["name"]: site["snapshot"] for site in document["sites"]},
-                call.end_s,
-                definitions,
-            )
+            self.releases[call.release_id] = self._decode_release(call)
+
+    def _decode_release(self, call: Call) -> Release:
+        encoded = self.record.documents[call.document_digest or call.totals_digest]
+        document = json.loads(encoded)
+        raw_statistics = msgspec.json.decode(encoded, type=_RawDocument).statistics
+        definitions = tuple(bytes(item.definition) for item in raw_statistics)
+        return Release(
+            call.release_id,
+            document,
+            tuple(map(get_requested_id, definitions)),
+            {site["name"]: site["snapshot"] for site in document["sites"]},
+            call.end_s,
+            definitions,
+        )
 
 
-_SCHEMA = parse_schema(SCHEMA_TEXT)
+_SCHEMA = parse_schema(EVENT_SCHEMA_TEXT)  # An added table changes no identity.
+
+
+@cache  # The checker's own tests index one record many times.
+def _list_statistic_ids(body: bytes) -> StatisticIds:
+    pooling = Pooling("rho", 1, ANY_MECHANISM, CURRENT_FORM_VERSION)
+    canonical = canonicalize_request(decode_request(body), _SCHEMA, pooling)
+    return tuple(get_statistic_id(encode_statistic(item)) for item in canonical)

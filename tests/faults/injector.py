@@ -11,7 +11,6 @@ import random
 import resource
 import shutil
 import signal
-import subprocess
 import tempfile
 import threading
 import time
@@ -26,13 +25,18 @@ from benchmarks.usage import list_process_tree
 from stickystats.cluster.backup.archives import create_backup, restore_backup
 from stickystats.cluster.certificates.site_keys import replace_site_keys
 from stickystats.cluster.monitoring.status import get_cluster_status
+from stickystats.cluster.provisioning.ports import allocate_ports
+from stickystats.cluster.provisioning.replacement import Addresses, replace_replica
 from stickystats.cluster.restart import restart_replicas
+from stickystats.runtime.files import write_private_file
 from stickystats.steward.operations import get_dataset_status
 from tests.faults.machines import relay_group
 from tests.faults.record import NETWORK, Action, Failure, Fault, RecordWriter
+from tests.faults.relay import route_through_relays
 from tests.faults.rosters import Operator
 from tests.faults.stewards import change_source, raise_budget
 from tests.faults.throttle import pause_processes, signal_processes, throttle_process_trees
+from tests.faults.volumes import move_to_image, move_to_tmpfs
 from tests.support.network import Network, run_command, wait_until
 from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
 
@@ -41,7 +45,6 @@ CONCURRENT_FAULT_COUNT = 2
 FAULT_DURATION_RANGE_S = (0.1, 2.0)
 THROTTLE_DURATION_S = 3.0
 ISOLATION_DURATIONS_S = (0.1, 0.2, 0.4, 1.5)
-SMALL_DISK_SIZE = "256m"
 PASSPHRASE = "a passphrase for tests"
 
 
@@ -60,10 +63,13 @@ class Injector:
         self.network = network
         self.writer = writer
         self.random = random.Random(seed)
+        self.faults = dict(FAULTS)
         self.coordinator_rollback_count = 0
+        self.outage_duration_s = FAULT_DURATION_RANGE_S[1]  # Before the drop, and again after it.
         self._free_groups = list(groups)
-        self._nodes = [node for group in groups for node in network.get_names(group)]
+        self._groups = groups
         self._lock = threading.Lock()
+        self._group_lock = threading.Lock()  # A holder of `_lock` can wait for the coordinator.
         self._rollback_permits = threading.Semaphore(CONCURRENT_FAULT_COUNT)
 
     def inject_faults(self, names: Sequence[str], duration_s: float, interval_s: float) -> None:
@@ -94,7 +100,7 @@ class Injector:
     def inject_fault(self, name: str, group: str) -> None:
         start_s, nodes = self.writer.get_time_s(), self.network.get_names(group)
         self._report_crashes(nodes)
-        with FAULTS[name](self, group) as affected_nodes:
+        with self.faults[name](self, group) as affected_nodes:
             self.wait_randomly()
         self._report_crashes([node for node in nodes if node not in affected_nodes])
         self.finish_fault(name, group, affected_nodes, start_s)
@@ -109,12 +115,16 @@ class Injector:
         self.writer.write_event(Fault(name, affected_nodes, start_s, end_s, has_own_hosts))
 
     def check_replicas(self) -> None:
-        self._report_crashes(self._nodes)
+        self._report_crashes([x for group in self._groups for x in self.network.get_names(group)])
 
-    def start_group(self, group: str) -> None:
+    def start_replicas(self, group: str) -> None:
         nodes = self.network.get_names(group)
         with ThreadPoolExecutor(len(nodes)) as executor:
             list(executor.map(self.network.start_node, nodes))
+
+    def start_group(self, group: str) -> None:
+        nodes = self.network.get_names(group)
+        self.start_replicas(group)
         expected_states = ["follower"] * (len(nodes) - 1) + ["leader"]
 
         def is_recovered() -> bool:
@@ -134,6 +144,14 @@ class Injector:
         time.sleep(self.random.uniform(*FAULT_DURATION_RANGE_S))
 
     @contextmanager
+    def reserve_site(self) -> Iterator[str]:
+        """Yield a second group for a fault of the coordinator."""
+        with self._group_lock:
+            self._free_groups.remove(site := self.random.choice(self._free_groups))
+        yield site
+        self._free_groups.append(site)
+
+    @contextmanager
     def _acquire_permits(self, count: int) -> Iterator[None]:
         with ExitStack() as permits:
             for _ in range(count):
@@ -141,16 +159,19 @@ class Injector:
             yield
 
     def _take_group(self, fault_name: str) -> str:
-        if fault_name == "roll_back_coordinator":
-            wait_until(lambda: "coordinator" in self._free_groups, 2 * RECOVERY_TIMEOUT_S)
+        if fault_name in COORDINATOR_ONLY_FAULTS:
+            wait_until(lambda: "coordinator" in self._free_groups, 4 * RECOVERY_TIMEOUT_S)
+        with self._group_lock:
+            self._free_groups.remove(group := self._select_group(fault_name))
+        return group
+
+    def _select_group(self, fault_name: str) -> str:
         sites = [group for group in self._free_groups if group != "coordinator"]
         can_use_coordinator = len(sites) < len(self._free_groups) and fault_name not in SITE_FAULTS
         is_coordinator = can_use_coordinator and (
             not sites or fault_name in COORDINATOR_FAULTS or self.random.random() < 0.45
         )
-        group = "coordinator" if is_coordinator else self.random.choice(sites)
-        self._free_groups.remove(group)
-        return group
+        return "coordinator" if is_coordinator else self.random.choice(sites)
 
     def _report_crashes(self, nodes: list[str]) -> None:
         for node in nodes:
@@ -212,6 +233,8 @@ def replace_keys(injector: Injector, group: str) -> Iterator[list[str]]:
     """Replace a site's signing and exchange keys, with the runbook's rolling restart."""
     directory = injector.network.directory / group
     with injector.operator.action_lock:
+        if injector.operator.keeps_membership:  # Stewards approve the new keys' roster manually.
+            injector.operator.activate_full_roster()
         replace_site_keys(directory)
         restart_replicas(directory)
         injector.operator.update_site_keys(directory)
@@ -474,7 +497,7 @@ def fill_disk(injector: Injector, group: str) -> Iterator[list[str]]:
     network, node = injector.network, injector.select_node(group)
     directory = network.get_data_directory(node)
     network.kill_node(node)
-    with _move_to_tmpfs(directory) as is_mounted:
+    with move_to_tmpfs(directory) as is_mounted:
         injector.start_group(group)
         with suppress(OSError):  # ENOSPC, or the leader changed again.
             if is_mounted:
@@ -491,33 +514,75 @@ def fill_disk(injector: Injector, group: str) -> Iterator[list[str]]:
 
 
 @contextmanager
-def _move_to_tmpfs(directory: Path) -> Iterator[bool]:
-    """Yield whether `directory` could be moved to a small tmpfs; move it back on exit."""
-    copy_directory = directory.with_name("data-copy")
-    directory.rename(copy_directory)
-    directory.mkdir(mode=0o700)
-    command = [
-        "mount",
-        "-t",
-        "tmpfs",
-        "-o",
-        f"size={SMALL_DISK_SIZE},mode=0700",
-        "tmpfs",
-        directory,
-    ]
-    is_mounted = bool(shutil.which("mount")) and not subprocess.call(
-        command, stderr=subprocess.DEVNULL
-    )
-    try:
-        shutil.copytree(copy_directory, directory, dirs_exist_ok=True)
-        shutil.rmtree(copy_directory)
-        yield is_mounted
-        shutil.copytree(directory, copy_directory)
-    finally:
-        if is_mounted:
-            subprocess.run(["umount", "--lazy", directory], check=True)
-    shutil.rmtree(directory)
-    copy_directory.rename(directory)
+def cut_power(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Reboot every replica at once, and lose what it has not synced."""
+    network, nodes = injector.network, injector.network.get_names(group)
+    network.kill_node(*nodes)
+    with ExitStack() as volumes:
+        directories = map(network.get_data_directory, nodes)
+        discard_functions = [volumes.enter_context(move_to_image(path)) for path in directories]
+        injector.start_group(group)
+        time.sleep(FAULT_DURATION_RANGE_S[1])
+        injector.wait_randomly()
+        network.kill_node(*nodes)
+        for node, discard_unsynced_writes in zip(nodes, discard_functions, strict=True):
+            discard_unsynced_writes()
+            network.reboot_node(node)
+    yield nodes
+
+
+@contextmanager
+def lose_location(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Destroy a coordinator replica, and replace it at addresses that the sites must learn."""
+    network, node = injector.network, injector.select_node(group)
+    network.reboot_node(node)
+    shutil.rmtree(network.nodes[node].config_path.parent)
+    injector.wait_randomly()
+    host, old_url = network.nodes[node].host, network.urls[node]
+    addresses = Addresses(*(f"{host}:{port}" for port in allocate_ports(3)))
+    network.nodes[node] = replace_replica(network.directory / group, node, addresses).node
+    network.urls[node] = f"{old_url.partition('://')[0]}://{addresses.api}"
+    injector.operator.record_move(old_url, network.urls[node])
+    yield [node]
+
+
+@contextmanager
+def partition_site(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Cut a site's replicas off from the coordinator's first addresses: some, then all."""
+    network, nodes, is_open = injector.network, injector.network.get_names(group), threading.Event()
+    is_open.set()
+    with ExitStack() as cleanup:
+        relays = []
+        for node in nodes:
+            config_path = network.nodes[node].config_path
+            cleanup.callback(write_private_file, config_path, config_path.read_bytes())
+            relays += route_through_relays(network, node, is_open, cleanup).values()
+        injector.start_group(group)
+        for relay_count in (len(relays) // 2, len(relays)):
+            injector.wait_randomly()
+            for relay in injector.random.sample(relays, relay_count):
+                relay.is_path_up.clear()
+            time.sleep(injector.random.choice(ISOLATION_DURATIONS_S))
+            for relay in relays:
+                relay.is_path_up.set()
+        injector.wait_randomly()
+        network.kill_node(*nodes)
+    yield nodes
+
+
+@contextmanager
+def drop_dead_site(injector: Injector, group: str) -> Iterator[list[str]]:
+    """Kill a whole site, which the operator drops, and returns after its restart."""
+    network, operator = injector.network, injector.operator
+    with operator.action_lock, ExitStack() as outage:
+        operator.activate_full_roster()
+        with injector.stewards[group].action_lock:
+            network.kill_node(*network.get_names(group))
+            time.sleep(injector.outage_duration_s)
+            outage.enter_context(operator.drop_unreachable_site(group))
+            time.sleep(injector.outage_duration_s)
+            injector.start_group(group)
+    yield network.get_names(group)
 
 
 FAULTS: dict[str, Callable] = {
@@ -546,6 +611,10 @@ FAULTS: dict[str, Callable] = {
     "damage_database": partial(damage_file, "records.sqlite*"),
     "damage_stores": damage_stores,
     "fill_disk": fill_disk,
+    "cut_power": cut_power,
+    "lose_location": lose_location,
+    "partition_site": partition_site,
+    "drop_dead_site": drop_dead_site,
 }
 SITE_FAULTS = {
     "damage_stores",
@@ -555,11 +624,19 @@ SITE_FAULTS = {
     "partition_drift",
     "kill_drifted",
     "replace_keys",
+    "partition_site",
+    "drop_dead_site",
+    "restore_site_directory",
+    "interrupt_proxy",
 }
+COORDINATOR_ROLLBACKS = ("roll_back_coordinator", "restore_coordinator", "restore_both")
+COORDINATOR_ONLY_FAULTS = {*COORDINATOR_ROLLBACKS, "lose_location"}
 # They go to the coordinator if it is free.
-COORDINATOR_FAULTS = {"kill_children", "pause_children", "roll_back_coordinator"}
+COORDINATOR_FAULTS = {"kill_children", "pause_children", *COORDINATOR_ONLY_FAULTS}
 # A site's cold start during a rollback of the coordinator counts as a rollback of both, which can
-# lose confirmed data. The simulator has that case.
-ROLLBACK_PERMIT_COUNTS = {"roll_back_coordinator": CONCURRENT_FAULT_COUNT} | dict.fromkeys(
-    ("roll_back_site", "restore_backup", "reboot_group", "lose_copy"), 1
+# lose confirmed data. Only the simulator and `restore_both` have that case.
+SITE_ROLLBACKS = ("roll_back_site", "restore_backup", "restore_site_directory")
+ROLLBACK_PERMIT_COUNTS = dict.fromkeys(COORDINATOR_ROLLBACKS, CONCURRENT_FAULT_COUNT)
+ROLLBACK_PERMIT_COUNTS |= dict.fromkeys(
+    (*SITE_ROLLBACKS, "reboot_group", "cut_power", "lose_copy"), 1
 )

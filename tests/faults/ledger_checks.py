@@ -1,15 +1,17 @@
 """The checks of a record that concern ledgers, budgets, quotas and refusals."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import pairwise, product
+from itertools import chain, pairwise, product
 
 from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
-from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
+from stickystats.site.state.policy import REPLACED_ROSTER_REFUSAL
 from tests.faults.analysts import ADMINISTRATOR, REVOKED_ANALYST
+from tests.faults.cancellation_checks import has_cancellation
 from tests.faults.drift_checks import list_possible_drifts
-from tests.faults.history import History, is_forbidden
+from tests.faults.history import History, is_forbidden, is_rejected
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
 from tests.faults.record import NETWORK, Action, Call, CoordinatorSample, Json, Ledger
 from tests.faults.redaction_checks import is_sender_refused, list_redacted_posts
@@ -59,6 +61,7 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
             rollback = rollbacks_by_index.get(index)
             open_ids = history.get_interrupted_statistics([rollback] if rollback else [])
             open_draws = _get_possible_draws(history, site, open_ids)
+            lost_draws = _get_lost_draws(history, rollback) if rollback else {}
             rows = filter(None, map(ledger.get, open_draws))
             reopened_cost = sum(Decimal(cost) for _, cost, state in rows if state == "charged")
             earlier = samples[max(index - 1, 0)].budget
@@ -75,13 +78,22 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
                     is_valid = is_reopened and _is_settled(
                         history, rollback, draw, open_draws[draw]
                     )
-                if not is_valid:
+                if not is_valid and not (draw in lost_draws and row[2] != "charged"):
                     yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
             ledger.update(sample.changes)
-        budgets = [x.sites[site]["budget"] for x in history.coordinator_samples if site in x.sites]
-        for earlier, later in pairwise(budgets):
-            if Decimal(later["charged"]) < Decimal(earlier["charged"]):
+        for first, second in pairwise(x for x in history.coordinator_samples if site in x.sites):
+            earlier, later = first.sites[site]["budget"], second.sites[site]["budget"]
+            losses = history.actions["lost_time", site]
+            is_lost = any(x.start_s < first.end_s < x.end_s < second.start_s for x in losses)
+            if Decimal(later["charged"]) < Decimal(earlier["charged"]) and not is_lost:
                 yield f"the coordinator's budget of {site} went from {earlier} to {later}"
+
+
+def _get_lost_draws(history: History, rollback: Action) -> dict[str, bytes]:
+    """Return the draws that neither the site's backup nor the coordinator's can have had."""
+    losses = history.actions["lost_time", rollback.site]
+    losses = [loss for loss in losses if rollback.start_s <= loss.start_s < rollback.end_s]
+    return _get_possible_draws(history, rollback.site, history.get_interrupted_statistics(losses))
 
 
 def _get_possible_draws(history: History, site: str, statistic_ids) -> dict[str, bytes]:
@@ -120,14 +132,34 @@ def _is_refunded_after(
     return False
 
 
-def _iterate_statistics_without_rows(history: History) -> Iterator[bytes]:
-    """Yield those of the requests that were open on a snapshot that was retired for its loss."""
+def _iterate_posts_without_rows(history: History) -> Iterator[Call]:
+    """Yield those that were open on a snapshot that was retired for its loss."""
     for loss in history.get_actions("store_loss"):
         retirements = history.actions["retire", loss.site]
         retired = {action.value for action in retirements if action.start_s < loss.end_s}
         for post in history.iterate_interrupted_posts(loss):
             if not retired.isdisjoint(history.get_possible_snapshots(post, loss.site, loss.end_s)):
-                yield from history.request_ids[post.request_number]
+                yield post
+
+
+def _iterate_abandoned_posts(history: History) -> Iterator[Call]:
+    for action in history.get_actions("abandon"):
+        for post in history.iterate_interrupted_posts(action):
+            is_pooled = history.outputs[post.request_number] == "pooled"
+            if is_pooled and post.release_id in (None, action.value) and not is_rejected(post):
+                yield post
+
+
+def _list_requested_statistics(history: History, site: str, posts) -> set[tuple[str, bytes]]:
+    """Return each snapshot of `site` on which one of `posts` can have requested a statistic id."""
+    return {
+        pair
+        for post in posts
+        for pair in product(
+            history.get_possible_snapshots(post, site, math.inf),
+            history.request_ids[post.request_number],
+        )
+    }
 
 
 def check_charges_match_documents(history: History) -> Iterator[str]:
@@ -136,18 +168,21 @@ def check_charges_match_documents(history: History) -> Iterator[str]:
     One exception is a request whose rows a site lost and then retired: values may have left, so
     sites keep its charge although it is refused. Another is a site that committed as it was
     dropped, in which case the remaining sites have published the statistic. The third is a request
-    that only some sites had committed when the coordinator was rolled back.
+    that only some sites had committed when the coordinator was rolled back, and the fourth a pooled
+    request that the operator abandoned.
     """
-    rolled_back_ids = set(_iterate_statistics_without_rows(history))
-    rolled_back_ids |= {
-        x
-        for post in history.list_rolled_back_posts()
-        for x in history.request_ids[post.request_number]
-    }
+    ended_posts = [*_iterate_posts_without_rows(history), *_iterate_abandoned_posts(history)]
+    ended_posts += history.list_rolled_back_posts()
     published_ids = {x for release in history.releases.values() for x in release.statistic_ids}
     for site, samples in history.site_samples.items():
-        dropped_ids = history.get_interrupted_statistics(history.actions["drop", site])
-        interrupted_ids = rolled_back_ids | (dropped_ids & published_ids)
+        dropped_posts = chain(
+            *map(history.iterate_interrupted_posts, history.actions["drop", site])
+        )
+        interrupted = _list_requested_statistics(history, site, ended_posts) | {
+            (snapshot, statistic_id)
+            for snapshot, statistic_id in _list_requested_statistics(history, site, dropped_posts)
+            if statistic_id in published_ids
+        }
         expected = {
             draw: (release.snapshots[site], history.get_cost([statistic_id]))
             for release in history.releases.values()
@@ -160,9 +195,9 @@ def check_charges_match_documents(history: History) -> Iterator[str]:
             for draw, (snapshot, cost, state) in get_final_ledger(history, site).items()
             if state == "charged"
         }
-        for action, statistic_id in product(history.actions["publish", site], interrupted_ids):
-            for draw in charges.keys() & history.list_draws(action.value, statistic_id):
-                expected[draw] = (action.value, history.get_cost([statistic_id]))
+        for snapshot, statistic_id in interrupted:
+            for draw in charges.keys() & history.list_draws(snapshot, statistic_id):
+                expected[draw] = (snapshot, history.get_cost([statistic_id]))
         superseded = find_superseded_draws(history, site)
         expected |= {draw: superseded[draw] for draw in charges.keys() & superseded}
         for draw in expected.keys() | charges.keys():
@@ -230,7 +265,9 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
     if code == "cancelled":
-        return any(post.analyst == REVOKED_ANALYST and post.start_s < call.end_s for post in posts)
+        return has_cancellation(history, call, posts) or any(
+            post.analyst == REVOKED_ANALYST and post.start_s < call.end_s for post in posts
+        )
     if code == "rolled_back":
         return history.overlaps_action("repair", start_s, call.end_s)
     if code == "roster_changed":
@@ -252,6 +289,10 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
     if is_redacted:  # It names no site.
         return code == "site_policy" and any(is_sender_refused(history, x, call) for x in posts)
 
+    # A GET can read an old refusal. A POST gets a new one, or that of a request which it joined.
+    open_posts = [x for x in posts if history.may_be_open(x, call.start_s, call.end_s)]
+    open_since_s = min(x.start_s for x in [call, *open_posts]) if call.method == "POST" else start_s
+
     def get_causes(site: str) -> set[str]:
         causes = set()
         totals = history.get_possible_values("budget", site, start_s, call.end_s)
@@ -264,15 +305,19 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         retired = {x.value for x in history.actions["retire", site] if x.start_s < call.end_s}
         if any(retired & history.get_possible_snapshots(x, site, call.end_s) for x in posts):
             causes.add("snapshot_retired")
-        if list_possible_drifts(history, site, start_s, call.end_s):
+        if list_possible_drifts(history, site, open_since_s, call):
             causes.add("data_drift")
         policies = history.get_possible_values("policy", site, start_s, call.end_s)
         statistics = [history.statistics[item] for item in statistic_ids]
         if any(is_forbidden(x, statistics, post.analyst) for x, post in product(policies, posts)):
             causes.add("site_policy")
-        is_unpinned = UNPINNED_ROSTER_REFUSAL.detail in call.fields.get("detail", "")
-        if is_unpinned and history.overlaps_action("repair", start_s, call.end_s):
+        is_replaced = REPLACED_ROSTER_REFUSAL.detail in call.fields.get("detail", "")
+        if is_replaced and history.overlaps_action("repair", start_s, call.end_s):
             causes.add("site_policy")  # The operator has yet to repeat a lost roster change.
+        if any(
+            start_s < x.end_s and x.start_s < call.end_s for x in history.actions["account", site]
+        ):
+            causes.add("site_policy")  # Until the steward has accounted, and allowed pooled output.
         is_pooled = history.outputs[posts[0].request_number] == "pooled"
         if is_pooled and is_threshold_refusal(history, call, site, start_s):
             causes.add("site_policy")

@@ -40,19 +40,20 @@ def create_private_directory(directory: Path, node: str) -> Iterator[Path]:
 
 
 @contextmanager
-def relay_group(network: Network, group: str) -> Iterator[Callable[[str | None], None]]:
+def relay_group(network: Network, group: str) -> Iterator[Callable[..., None]]:
     """Stop `group` and make its replicas dial each other through relays; undo that on exit.
 
     Yields a function that cuts one replica off from the others without closing any connection, or
-    with `None` heals the partition.
+    with `None` heals the partition. Given a `peer` too, it cuts only the link between those two.
     """
     nodes, is_open = [network.nodes[name] for name in network.get_names(group)], Event()
     relays = {}
     is_open.set()
 
-    def isolate_node(name: str | None) -> None:
+    def isolate_node(name: str | None, peer: str | None = None) -> None:
         for pair, relay in relays.items():
-            (relay.is_path_up.clear if name in pair else relay.is_path_up.set)()
+            is_cut = name in pair and peer in (None, *pair)
+            (relay.is_path_up.clear if is_cut else relay.is_path_up.set)()
 
     with ExitStack() as cleanup:
         network.kill_node(*network.get_names(group))

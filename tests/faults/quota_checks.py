@@ -27,8 +27,13 @@ def check_quota_charges(history: History) -> Iterator[str]:
     upgrade_s = max(
         (x.end_s for x in history.faults if x.kind == "upgrade from 0.3.0"), default=0.0
     )
+    cancelled_posts = [
+        history.get_cancelled_post(item)
+        for item in history.cancellations
+        if item.status == 204 and not history.may_be_rolled_back(item.start_s, item.end_s)
+    ]
     for release in history.releases.values():
-        posts = history.posts[release.statistic_ids]
+        posts = [x for x in history.posts[release.statistic_ids] if x not in cancelled_posts]
         analysts = {call.analyst for call in posts if not is_rejected(call)}
         is_old = history.get_first_post_s(release.statistic_ids) < upgrade_s
         for analyst, site in product(analysts if is_old else (), history.site_samples):

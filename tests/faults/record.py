@@ -38,6 +38,8 @@ class Request(msgspec.Struct, tag=True):
     number: int
     statistics: list[Json]
     output: str = "sites"
+    # Fields of an equivalent body, with a margin instead of a cost, or with a named cohort.
+    alternative_fields: Json = {}
 
 
 class Call(msgspec.Struct, tag=True, omit_defaults=True):
@@ -58,6 +60,22 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     is_final: bool = False  # Made after the faults ended.
     has_revoked_token: bool = False  # Its replacement was confirmed before `start_s`.
     has_syntax_error: bool = False  # In a statistic that was appended to the request.
+    saved_cohort: str | None = None  # In the body of a POST.
+    # Of the body, with `view=totals`. `document_digest` then comes from another call.
+    totals_digest: str | None = None
+    missing_sites: list[str] | None = None  # From the header of a document, if it was read.
+
+
+class Cancellation(msgspec.Struct, tag=True):
+    """A `DELETE` of the release that the first POST of a new request left pending."""
+
+    analyst: str
+    request_number: int
+    release_id: str
+    start_s: float
+    end_s: float
+    status: int
+    code: str | None
 
 
 class Estimate(msgspec.Struct, tag=True):
@@ -149,6 +167,7 @@ Event = (
     Header
     | Request
     | Call
+    | Cancellation
     | Estimate
     | Action
     | Fault

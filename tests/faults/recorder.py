@@ -44,6 +44,9 @@ class Options:
     action_interval_s: float = 1.5
     actions: Sequence[str] = ACTION_NAMES
     extra_row_count: int = 0
+    has_events: bool = False  # The schema must be that of `events.write_schema`.
+    extra_weights: Mapping[str, float] = field(default_factory=dict)  # Of analysts' behaviours.
+    has_margins: bool = False  # Every drop then relies on standing approvals.
     fixed_sites: Sequence[str] = ()  # They keep their first source, which other machines change.
     publishes_in_processes: bool = False  # Faster with many sites; excludes `private_directories`.
     # By site replica: a directory that only it can read, from which its site publishes.
@@ -77,8 +80,8 @@ class Recorder:
     async def _record_run(self, inject_faults: Callable[[], None] | None) -> None:
         options = self._options
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
-        self._api = Api(self._cluster_directory / CLIENT_CONFIG_NAME)
-        self._analysts = Analysts(self._api, self.writer, options.seed)
+        self._api = Api(self._cluster_directory / CLIENT_CONFIG_NAME, self.operator.moved_urls)
+        self._analysts = Analysts(self._api, self.writer, options.seed, options.has_events)
         async with self._api.session:
             await self._prepare_network()
             self._print_stage("load")
@@ -92,7 +95,9 @@ class Recorder:
                     sample = lambda item=steward: asyncio.to_thread(item.sample_ledger)  # noqa: E731
                     tasks.create_task(self._repeat_sample(sample, should_stop, interval_s))
                 duration = tasks.create_task(asyncio.sleep(options.duration_s))
-                await asyncio.to_thread(self.operator.add_every_site)
+                await asyncio.to_thread(self.operator.add_every_site, options.has_margins)
+                if options.has_margins:
+                    self._analysts.enable_margins(len(self.stewards))
                 await asyncio.to_thread(inject_faults or (lambda: None))
                 await duration
                 should_stop.set()
@@ -119,6 +124,7 @@ class Recorder:
                 options.extra_row_count,
                 self._sample_executors[-1],
                 self._publish_executor,
+                options.has_events,
             )
         for node, directory in options.private_directories.items():
             steward = self.stewards[node.rpartition("-")[0]]
@@ -127,6 +133,7 @@ class Recorder:
             lambda x: self.operator.is_member(x.site) and stewards.prepare_site(x)
         )
         await self._analysts.create_accounts(options.rate_per_s * options.duration_s)
+        self._analysts.enable_behaviours(options.extra_weights)
         await self._analysts.request_exact_values()  # So that every record has such a document.
         await self._analysts.request_pooled()
 
@@ -197,6 +204,7 @@ class Recorder:
         await self._read_releases(
             list({**self._analysts.release_ids, **dict.fromkeys(release_ids)})
         )
+        self._analysts.record_totals_calls()
         rosters = {
             roster_id: await self._api.fetch_json(f"/v1/rosters/{roster_id}")
             for roster_id in self._analysts.roster_ids

@@ -6,6 +6,7 @@ import threading
 from contextlib import suppress
 
 from stickystats.runtime.config import format_address, parse_address
+from stickystats.runtime.files import write_private_file
 
 
 class Relay(socketserver.ThreadingTCPServer):
@@ -48,7 +49,7 @@ def route_through_relays(network, name, is_open, cleanup):
         text = text.replace(f'"{address}"', f'"{relay.address}"')
     cleanup.callback(is_open.set)
     network.stop_node(name)
-    node.config_path.write_text(text)
+    write_private_file(node.config_path, text.encode())  # Other threads read every node.toml.
     return relays
 
 

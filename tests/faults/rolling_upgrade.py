@@ -34,7 +34,8 @@ from tests.support.next_build import (
 
 FAULT_NAMES = ("kill", "pause", "reboot", "wipe")
 PYTHON_CLIENT_WEIGHT = 60
-PROVOKED_REFUSALS = ("quota_exceeded", "idempotency_conflict")  # The load asks for these.
+# The load asks for these.
+PROVOKED_REFUSALS = ("quota_exceeded", "idempotency_conflict", "cancelled")
 
 
 class RollingUpgrade:
@@ -47,24 +48,27 @@ class RollingUpgrade:
 
     def upgrade_network(self) -> None:
         injector, nodes = self._injector, self._network.nodes
-        with patch.object(processes, "get_node_command", self._get_node_command):
+        with self.start_upgraded_replicas_with_new_code():
             for index, name in enumerate(injector.random.sample(sorted(nodes), len(nodes))):
                 wait_until(self._is_next_statistic_refused)
-                self._upgrade_replica(name)
+                self.upgrade_replica(name)
                 injector.inject_fault(
                     FAULT_NAMES[index % len(FAULT_NAMES)], nodes[name].config.group
                 )
-                wait_until(self._has_expected_versions)
+                wait_until(self.has_expected_versions)
             for group in self._groups:
                 injector.inject_fault("wipe", group)
         injector.check_replicas()
+
+    def start_upgraded_replicas_with_new_code(self):
+        return patch.object(processes, "get_node_command", self._get_node_command)
 
     def _get_node_command(self, config_path: Path, overrides_quorum: bool = False) -> list:
         executable, *arguments = get_node_command(config_path, overrides_quorum)
         is_upgraded = config_path.parent.name in self._upgraded_names
         return [self._next_interpreter if is_upgraded else executable, *arguments]
 
-    def _upgrade_replica(self, name: str) -> None:
+    def upgrade_replica(self, name: str) -> None:
         start_s, group = self._injector.writer.get_time_s(), self._network.nodes[name].config.group
         command = [self._next_interpreter, "-m", "stickystats", "cluster", "restart"]
         subprocess.run([*command, self._network.directory / group, "--node", name], check=True)
@@ -74,7 +78,7 @@ class RollingUpgrade:
     def _is_group_upgraded(self, group: str) -> bool:
         return self._upgraded_names.issuperset(self._network.get_names(group))
 
-    def _has_expected_versions(self) -> bool:
+    def has_expected_versions(self) -> bool:
         return all(
             (status.version, status.details.get("protocol_version"))
             == (
@@ -127,6 +131,23 @@ def list_failed_calls(record_directory: Path) -> list[Call]:
     ]
 
 
+def record_upgrade(network, directory: Path, options: Options, create_scenario) -> None:
+    """Run the workload beside `create_scenario(injector)`, which must upgrade every replica."""
+    groups = [*network.sites, COORDINATOR_GROUP]
+    recorder = Recorder(network.directory, directory / RECORD_NAME, options)
+    injector = Injector(network, groups, recorder.writer, recorder.operator, options.seed)
+    recorder.record_run(create_scenario(injector))
+    record_disks(network, groups, directory)
+    check_next_version(network)
+
+
+def report_failures(directory: Path, list_failures) -> bool:
+    """Return whether every promise held, and `list_failures` finds no request in the record."""
+    failed_calls = list_failures(directory / RECORD_NAME)
+    print(f"failed requests: {len(failed_calls)}", *failed_calls[:5], sep="\n  ")
+    return report_record(directory / RECORD_NAME) and not failed_calls
+
+
 def run_rolling_upgrade(directory: Path, seed: int, site_count: int, rate_per_s: float) -> bool:
     """Return whether every promise held and no request failed."""
     next_interpreter = create_next_environment(directory / "next")
@@ -134,16 +155,14 @@ def run_rolling_upgrade(directory: Path, seed: int, site_count: int, rate_per_s:
         patch.dict(analysts.BEHAVIOUR_WEIGHTS, use_python_client=PYTHON_CLIENT_WEIGHT),
         start_network(directory, site_count, fault_rate=CALL_FAULT_RATE) as network,
     ):
-        groups = [*network.sites, COORDINATOR_GROUP]
         options = Options(seed, 1, rate_per_s, actions=())  # No steward causes a refusal.
-        recorder = Recorder(network.directory, directory / RECORD_NAME, options)
-        injector = Injector(network, groups, recorder.writer, recorder.operator, seed)
-        recorder.record_run(RollingUpgrade(injector, next_interpreter).upgrade_network)
-        record_disks(network, groups, directory)
-        check_next_version(network)
-    failed_calls = list_failed_calls(directory / RECORD_NAME)
-    print(f"failed requests: {len(failed_calls)}", *failed_calls[:5], sep="\n  ")
-    return report_record(directory / RECORD_NAME) and not failed_calls
+        record_upgrade(
+            network,
+            directory,
+            options,
+            lambda injector: RollingUpgrade(injector, next_interpreter).upgrade_network,
+        )
+    return report_failures(directory, list_failed_calls)
 
 
 def main() -> bool:

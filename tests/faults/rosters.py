@@ -2,15 +2,18 @@
 
 import random
 import threading
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from benchmarks.traffic import DATASET
 from stickystats.cluster.certificates.site_keys import read_member
+from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.provisioning.groups import AUTHORITY_NAME
 from stickystats.coordinator.state.commands import UpdateSite
+from stickystats.coordinator.state.registry.overview import DatasetOverview
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.net.rpc import RpcError
 from tests.faults import stewards
@@ -29,6 +32,12 @@ class Operator:
         self.client = OperatorClient(cluster_directory / COORDINATOR_GROUP)
         self.action_lock = threading.Lock()
         self.stewards: dict[str, stewards.Steward] = {}
+        self.moved_urls: dict[str, str] = {}  # By the first URL of a coordinator replica.
+        self.manual_approval_count = 0
+        self.standing_approval_timeout_s = 10.0  # In an outage, stewards act only after this.
+        self.keeps_membership = False  # Whether every drop is one of a site's outage.
+        self._coordinator_directory = cluster_directory / COORDINATOR_GROUP
+        self._unreachable_site: str | None = None
         self._writer = writer
         self._random = random.Random(f"{seed} operator")
         self._members = {site.name for site in self.client.get_dataset(DATASET).sites}
@@ -40,27 +49,54 @@ class Operator:
     def list_members(self) -> list[str]:
         return sorted(self._members)
 
+    def reconnect_client(self) -> None:
+        """Read the coordinator's addresses and credentials again."""
+        self.client = OperatorClient(self._coordinator_directory)
+
     def repeat_lost_change(self, restored_members: list[str], rollback_s: float) -> None:
         members, self._members = self._members, set(restored_members)
         self._record_roster(rollback_s)
-        self._activate_roster(members)
+        self.activate_roster(members)
 
-    def change_roster(self) -> None:
+    def change_roster(self, kept_site: str | None = None) -> None:
         """Drop a site, return a dropped one, or do both in one change."""
         dropped_sites = sorted(self.stewards.keys() - self._members)
         can_drop = len(self._members) > max(MIN_MEMBER_COUNT, len(self._fixed_sites) + 1)
-        kinds = ["drop"] * (can_drop and len(dropped_sites) < MAX_DROPPED_SITE_COUNT)
-        kinds += ["return", "replace"] * bool(dropped_sites)
+        max_dropped_count = 1 if self.keeps_membership else MAX_DROPPED_SITE_COUNT
+        kinds = ["drop"] * (can_drop and len(dropped_sites) < max_dropped_count)
+        if dropped_sites:
+            kinds += ["return"] if self.keeps_membership or kept_site else ["return", "replace"]
         kind, members = self._random.choice(kinds or ["none"]), set(self._members)
         if kind in ("drop", "replace"):
-            members.remove(self._random.choice(sorted(members - self._fixed_sites)))
+            members.remove(self._random.choice(sorted(members - self._fixed_sites - {kept_site})))
         if kind in ("return", "replace"):
             members.add(self._random.choice(dropped_sites))
-        self._activate_roster(members)
+        self.activate_roster(members)
 
-    def add_every_site(self) -> None:
+    def add_every_site(self, keeps_membership: bool = False) -> None:
         with self.action_lock:
-            self._activate_roster(set(self.stewards))
+            self.activate_full_roster()
+            self.keeps_membership = keeps_membership
+
+    def activate_full_roster(self) -> None:
+        self.activate_roster(set(self.stewards))
+
+    @contextmanager
+    def drop_unreachable_site(self, site: str) -> Iterator[None]:
+        """Drop `site`, which is down, and return it on exit. The caller holds `action_lock`."""
+        members, approval_count = self._members, self.manual_approval_count
+        self._unreachable_site = site
+        self.activate_roster(members - {site}, self.standing_approval_timeout_s)
+        self._unreachable_site, start_s = None, self._writer.get_time_s()
+        yield
+        if self.manual_approval_count == approval_count:
+            self._writer.write_event(Action("outage", site, "", start_s, self._writer.get_time_s()))
+        self.activate_roster(members, self.standing_approval_timeout_s)
+
+    def record_move(self, old_url: str, new_url: str) -> None:
+        first_urls = {current_url: url for url, current_url in self.moved_urls.items()}
+        self.moved_urls[first_urls.get(old_url, old_url)] = new_url
+        self.reconnect_client()
 
     def update_site_keys(self, site_directory: Path) -> None:
         """Register a site's newest keys, and activate the roster that lists them."""
@@ -73,14 +109,18 @@ class Operator:
         if self.is_member(site_directory.name):
             self._finish_change(self._members, start_s)
 
-    def _activate_roster(self, members: set[str]) -> None:
+    def activate_roster(self, members: set[str], approval_delay_s: float = 0.0) -> None:
+        """After `approval_delay_s`, stewards approve what no standing approval covers."""
+        if self.keeps_membership:
+            approval_delay_s = self.standing_approval_timeout_s
         if members != self._members:
-            self._finish_change(members, self._writer.get_time_s())
+            start_s = self._writer.get_time_s()
+            self._finish_change(members, start_s, start_s + approval_delay_s)
 
-    def _finish_change(self, members: set[str], start_s: float) -> None:
+    def _finish_change(self, members: set[str], start_s: float, approval_start_s=0.0) -> None:
         dropped_sites = self._members - members
         wait_until(
-            lambda: self._advance_change(members),
+            lambda: self._advance_change(members, approval_start_s),
             stewards.COMMAND_TIMEOUT_S,
             f"the roster has {sorted(members)}",
         )
@@ -93,25 +133,44 @@ class Operator:
         value, end_s = ",".join(sorted(self._members)), self._writer.get_time_s()
         self._writer.write_event(Action("roster", NETWORK, value, start_s, end_s))
 
-    def _advance_change(self, members: set[str]) -> bool:
+    def _advance_change(self, members: set[str], approval_start_s: float) -> bool:
         """Take the next step towards a roster of `members`, and return whether it is active."""
         with suppress(RpcError):
             dataset = self.client.get_dataset(DATASET)
+            if self._unreachable_site:
+                self._end_waits_for_site(dataset)
             proposed = {site.name for site in dataset.sites if site.membership != "dropping"}
             if proposed != members:
                 self.client.change_roster(DATASET, [*members - proposed], [*proposed - members])
                 return False
             pending = [self.stewards[site.name] for site in dataset.sites if site.pending_steps]
+            if self._writer.get_time_s() < approval_start_s:
+                pending = []
+            self.manual_approval_count += len(pending)
             with ThreadPoolExecutor(len(members)) as executor:
                 list(executor.map(_approve_offers, pending))
             return dataset.proposed_roster is None
         return False
 
+    def _end_waits_for_site(self, dataset: DatasetOverview) -> None:
+        """Follow the runbook for a drop that waits for a site which will not answer."""
+        statuses = get_cluster_status(self._coordinator_directory)
+        if any("confirm-sites" in str(status.details.get("problems")) for status in statuses):
+            self.client.confirm_sites()  # `action_lock` excludes a rollback of the coordinator.
+        if dataset.holding_releases:
+            start_s = self._writer.get_time_s()
+            try:
+                self.client.abandon_releases(dataset)
+            finally:
+                for release in dataset.holding_releases:
+                    end_s = self._writer.get_time_s()
+                    self._writer.write_event(Action("abandon", NETWORK, release.id, start_s, end_s))
+
 
 def _approve_offers(steward: stewards.Steward) -> None:
     with steward.action_lock:
         try:
-            approve_all(steward.site_directory, f"rho={stewards.AMPLE_BUDGET}")
+            approve_all(steward.site_directory, f"rho={stewards.AMPLE_BUDGET}", skips_optional=True)
         except ValueError as error:
             if "no pending offer" not in str(error):  # An approval that timed out has applied.
                 raise

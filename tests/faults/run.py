@@ -20,15 +20,21 @@ from pathlib import Path
 
 from benchmarks.traffic import DATASET
 from stickystats.cluster import processes
+from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.runtime.config import COORDINATOR_GROUP
+from tests.faults.analysts import NAMED_COHORT_WEIGHTS, RESTORE_WEIGHTS
+from tests.faults.backup_faults import BACKUP_FAULTS
 from tests.faults.checker import check_record
+from tests.faults.deployment_faults import DEPLOYMENT_FAULTS
 from tests.faults.disks import inspect_disks
+from tests.faults.events import write_schema
 from tests.faults.injector import CONCURRENT_FAULT_COUNT, FAULTS, Injector
 from tests.faults.machines import HOSTS, create_private_directory
 from tests.faults.record import (
     EVENTS_NAME,
     Action,
     Call,
+    Cancellation,
     Disk,
     Estimate,
     Fault,
@@ -43,6 +49,7 @@ from tests.support.network import Network, start_network
 from tests.support.organisations import add_site
 
 RECORD_NAME = "record"
+LONG_FAULTS = BACKUP_FAULTS | DEPLOYMENT_FAULTS
 MAX_PRINTED_VIOLATIONS = 5
 CALL_FAULT_RATE = 0.005
 REPLICA_COUNT = 3
@@ -62,9 +69,12 @@ def record_local_run(
 
     The first sites have a host for each replica, and the site that joins has one host.
     """
+    schema_path = write_schema(directory) if options.has_events else SCHEMA_PATH
     with (
         create_private_directory(directory / "private", SOURCE_HOLDER) as private_directory,
-        start_network(directory, site_count, fault_rate=CALL_FAULT_RATE, hosts=HOSTS) as network,
+        start_network(
+            directory, site_count, schema_path=schema_path, fault_rate=CALL_FAULT_RATE, hosts=HOSTS
+        ) as network,
     ):
         options = replace(options, private_directories={SOURCE_HOLDER: private_directory})
         network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
@@ -106,6 +116,7 @@ def record_run(
 ) -> None:
     recorder = Recorder(network.directory, directory / RECORD_NAME, options)
     injector = Injector(network, local_groups, recorder.writer, recorder.operator, options.seed)
+    injector.faults |= LONG_FAULTS
 
     def inject_faults() -> None:
         injector.inject_faults(faults, options.duration_s, fault_interval_s)
@@ -128,6 +139,7 @@ def summarize_record(record: Record) -> dict[str, Counter]:
     times_s = sorted(call.end_s for call in first_calls.values())
     return {
         "calls": Counter(call.fields.get("code") or str(call.status) for call in calls),
+        "cancellations": Counter(str(x.status) for x in record.select_events(Cancellation)),
         "actions": Counter(action.kind for action in record.select_events(Action)),
         "faults": Counter(fault.kind for fault in record.select_events(Fault)),
         "totals": Counter(
@@ -181,7 +193,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--no-check", action="store_true", help="only record, to add other machines' events first"
     )
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--events", action="store_true", help="add an event table, and query it")
+    parser.add_argument("--named-cohorts", action="store_true", help="requires --events")
+    parser.add_argument(
+        "--margins", action="store_true", help="and drop only one site, under standing approvals"
+    )
+    parser.add_argument("--faults", nargs="*", choices=FAULTS | LONG_FAULTS, default=list(FAULTS))
+    parser.add_argument(
+        "--long-faults", action="store_true", help=f"add the faults {', '.join(LONG_FAULTS)}"
+    )
     return parser.parse_args()
 
 
@@ -189,12 +209,19 @@ def main() -> bool:
     arguments = parse_arguments()
     if arguments.check:
         return report_record(arguments.check)
+    extra_weights = dict(NAMED_COHORT_WEIGHTS if arguments.named_cohorts else {})
+    if arguments.long_faults:
+        arguments.faults += LONG_FAULTS
+        extra_weights |= RESTORE_WEIGHTS
     options = Options(
         arguments.seed,
         arguments.duration,
         arguments.rate,
         actions=arguments.actions,
         extra_row_count=arguments.extra_rows,
+        has_events=arguments.events,
+        extra_weights=extra_weights,
+        has_margins=arguments.margins,
         fixed_sites=arguments.fixed_sites,
     )
     with tempfile.TemporaryDirectory() as temporary_name:

@@ -1,5 +1,6 @@
 """Statistics and spellings that the benchmark's traffic lacks."""
 
+import math
 import random
 import re
 from datetime import timedelta
@@ -11,6 +12,8 @@ from tests.faults.record import Json
 EXACT_RHO = "100"  # The oracle's noise bound for a count is then below 1.
 PADDING_LENGTH = 24 << 10  # Three padded conditions exceed the 64 KiB from which they are screened.
 
+_Z_95 = 1.959964
+_ADJACENT_GRID_COSTS = (("0.00008", "0.0001"), ("0.000032", "0.00004"))
 _WHERE_REWORDINGS = ("NOT (NOT ({}))", "({}) AND 1 = 1", "FALSE OR ({})", "({0}) AND ({0})")
 _RESPELLINGS = (
     str,
@@ -66,6 +69,12 @@ def create_exact_statistics(source: random.Random) -> list[Json]:
         {"kind": "variance", "column": "bmi", "lower": 15, "upper": 60, "by": [axis]},
     ]
     return [statistic | {"where": where, "rho": EXACT_RHO} for statistic in statistics]
+
+
+def select_margin(site_count: int, source: random.Random) -> tuple[int, str]:
+    """Return a count's margin and its rho at `site_count` sites. With fewer, it costs less."""
+    cheaper_rho, rho = source.choice(_ADJACENT_GRID_COSTS)
+    return round(_Z_95 * math.sqrt((site_count - 0.5) / (2 * float(cheaper_rho)))), rho
 
 
 def pad_condition(statistic: Json) -> Json:

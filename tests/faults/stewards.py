@@ -27,8 +27,10 @@ from stickystats.steward.audit_report import read_records
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.source_checks import UnreadableSources
+from stickystats.store.options import LoadOptions
+from tests.faults import events
 from tests.faults.record import Action, Ledger, RecordWriter, SiteSample
-from tests.support.pooled import set_max_colluding
+from tests.support.pooled import set_max_colluding, update_roster_setting
 
 COMMAND_TIMEOUT_S = 180.0
 SAMPLE_TIMEOUT_S = 5.0
@@ -54,6 +56,7 @@ POLICY_CHANGES = {
         requires_purpose=False,
     ),
 }
+FINAL_REFUSALS = ("is below charged",)
 _SOURCE_LOCK = threading.Lock()
 _sampled_ledgers: dict[Path, Ledger] = {}  # By site directory, in the process that samples it.
 
@@ -68,6 +71,7 @@ class Steward:
         extra_row_count: int,
         sample_executor: Executor,
         publish_executor: Executor,
+        has_events: bool = False,
     ):
         """`extra_row_count` applies only to one site in LARGE_SITE_PERIOD, from the first.
 
@@ -89,6 +93,7 @@ class Steward:
         self.budget_change_count = 0
         self._sample_executor = sample_executor
         self._publish_executor = publish_executor
+        self._has_events = has_events
 
     def get_published_path(self, source: Source) -> Path:
         """Return the copy that the site watches, which `drift_source` changes."""
@@ -108,14 +113,20 @@ class Steward:
     def get_budget(self) -> dict[str, str]:
         return site_commands.get_budget(self.site_directory, DATASET)
 
-    def publish_source(self, source: Source, retire_previous: bool = False) -> None:
+    def publish_source(
+        self, source: Source, retire_previous: bool = False, action_kind: str = "publish"
+    ) -> None:
+        path = self.get_published_path(source)
+        event_paths = ((events.TABLE, events.write_events(path)),) if self._has_events else ()
+
         def run_publication(is_unwatched: bool) -> None:
             self._publish_executor.submit(
                 site_commands.publish_snapshot,
                 self.site_directory,
                 DATASET,
                 source.snapshot,
-                [self.get_published_path(source)],
+                [path],
+                options=LoadOptions(event_paths=event_paths),
                 retire_previous=retire_previous,
                 is_unwatched=is_unwatched,
             ).result()
@@ -129,7 +140,7 @@ class Steward:
                     raise
                 run_publication(is_unwatched=True)  # The replicas are on other machines.
 
-        self.run_command("publish", source.snapshot, publish_snapshot)
+        self.run_command(action_kind, source.snapshot, publish_snapshot)
 
     def retire_source(self, source: Source) -> None:
         self.live_sources.remove(source)
@@ -151,6 +162,15 @@ class Steward:
         number = self.random.randint(0, 1)
         command = partial(set_max_colluding, self.site_directory, DATASET, number)
         self.run_command("pooled", str(number), command)
+
+    def approve_drops(self) -> None:
+        """Some roster changes then need this steward, and others do not."""
+        command = commands.UpdatePolicy(DATASET, max_dropped_sites=self.random.randint(1, 2))
+        self.run_command(
+            "standing_approval",
+            str(command.max_dropped_sites),
+            partial(update_roster_setting, self.site_directory, command),
+        )
 
     def set_budget(self, total: Decimal) -> RpcError | None:
         cost = parse_cost(f"rho={total}")
@@ -197,7 +217,7 @@ def retry_command(command: Callable[[], object]) -> object:
         try:
             return command()
         except RpcError as error:
-            if "is below charged" in str(error):
+            if any(message in str(error) for message in FINAL_REFUSALS):
                 raise
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"no success within {COMMAND_TIMEOUT_S} s: {error}") from error
@@ -230,6 +250,7 @@ def list_pooled_definitions(site_directory: Path) -> list[bytes]:
 def prepare_site(steward: Steward) -> None:
     raise_budget(steward)
     steward.allow_pooled_output()
+    steward.approve_drops()
     rotate_snapshot(steward)
 
 

@@ -33,7 +33,7 @@ def test_redacted_refusal_needs_an_overlapping_personal_refusal(
     ]
     history = History.__new__(History)
     history.request_ids, history.site_samples = {0: ()}, {"site": []}
-    history.calls_by_release = {"id": [call]}
+    history.calls_by_release, history.statistics = {"id": [call]}, {}
     changes = [(policy, 0, 0), ("none", policy_end_s, policy_end_s)]
     history.actions = {("policy", "site"): [Action("policy", "site", *x) for x in changes]}
     assert _has_cause(history, call, posts, {}) == expected

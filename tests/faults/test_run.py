@@ -15,7 +15,12 @@ from stickystats.query.statistics.codec import encode_statistic
 from stickystats.query.statistics.model import Statistic
 from stickystats.query.statistics.pooled import PooledMechanism
 from tests.faults.analysts import DEFAULT_QUOTA_ANALYST
-from tests.faults.checker import CHECKS, check_documents_are_complete, check_record
+from tests.faults.checker import (
+    CHECKS,
+    check_documents_are_complete,
+    check_record,
+    check_requests_publish_once,
+)
 from tests.faults.history import History
 from tests.faults.injector import FAULTS
 from tests.faults.ledger_checks import check_charges_match_documents, check_ledgers_lose_nothing
@@ -23,6 +28,7 @@ from tests.faults.record import (
     NETWORK,
     Action,
     Call,
+    Cancellation,
     Catalogue,
     CoordinatorSample,
     Disk,
@@ -38,6 +44,7 @@ from tests.faults.record import (
 from tests.faults.recorder import SOURCES_NAME, Options
 from tests.faults.run import record_local_run, summarize_record
 from tests.faults.statistics import EXACT_RHO
+from tests.faults.totals_checks import get_expected_totals
 
 SITE = "site-01"
 OTHER_SITE = "site-02"
@@ -56,13 +63,16 @@ def original_record(record_directory):
 
 
 def test_promises_hold_under_every_fault(record_directory, original_record):
-    assert check_record(original_record, record_directory / SOURCES_NAME) == {}
+    violations = check_record(original_record, record_directory / SOURCES_NAME)
+    assert not violations, json.dumps(violations, indent=2)  # pytest truncates a comparison.
     summary = summarize_record(original_record)
     assert {fault.kind for fault in original_record.select_events(Fault)} == FAULTS.keys()
     assert summary["actions"].keys() >= {"publish", "retire", "drift", "budget", "rollback"}
     assert summary["actions"].keys() >= {"policy", "store_loss", "lost_log", "repair"}
     assert summary["actions"]["roster"] > 1
     assert summary["calls"].keys() >= {"200", "202", "quota_exceeded"}
+    assert summary["cancellations"]["204"]
+    assert any(call.totals_digest for call in original_record.select_events(Call))
     assert summary["totals"]["disks"] == 15
 
 
@@ -201,6 +211,18 @@ def publish_hedged_copy(record):
     add_later_call(record, probe, method="GET", release_id="another")
 
 
+def publish_successor_too(record, reboot_end_s=0.0):
+    """Give the probe's one POST a second release without SITE, which is dropped after a reboot."""
+    probe = get_probe(record)
+    for call in record.select_events(Call):
+        if call.request_number == probe.request_number:
+            call.idempotency_key = "key"
+    successor = edit_document(record, lambda document: document["sites"].pop(0))
+    add_later_call(record, successor, method="GET", release_id="successor")
+    record.events.append(Action("drop", SITE, "", probe.start_s, LATER_S))
+    record.events.append(Fault("cut_power", ["coordinator-r1"], 0.0, reboot_end_s))
+
+
 def charge_twice(record):
     budget = get_last_sample(record).budget
     budget["charged"] = str(Decimal(budget["charged"]) + Decimal("0.05"))
@@ -250,6 +272,21 @@ def publish_refused_request(record):
     for call in record.select_events(Call):
         if call.request_number == number:
             call.status, call.release_id, call.fields = 409, None, {"code": "data_drift"}
+
+
+def cancel_probe(record, status=204, code=None):
+    post = get_probe(record)
+    post.idempotency_key = f"cancelled-key-{post.request_number}"
+    fields = (post.request_number, post.release_id, post.end_s, post.end_s, status, code)
+    record.events.append(Cancellation(post.analyst, *fields))
+
+
+def forbid_cancellation(record):
+    cancel_probe(record, 403, "forbidden")
+
+
+def refuse_for_a_cancellation_that_never_happened(record):
+    add_later_refusal(record, "cancelled")
 
 
 def ignore_drift(record):
@@ -411,7 +448,7 @@ def find_pooled_call(record):
 
 
 def add_to_total(document, amount=1):
-    (cell,) = document["statistics"][-1]["pooled"]
+    cell = document["statistics"][-1]["pooled"][0]  # The probe can be a histogram.
     cell.update({name: value + amount for name, value in cell.items()})
 
 
@@ -468,6 +505,116 @@ def charge_unpublished_successor(record):
     charge_superseded_request(record, site_count=1)
 
 
+def charge_lost_request(record, snapshot="current", status=202):
+    """Append a POST that the coordinator loses, and a charge of its statistic with no release."""
+    request = Request(10**6, [{"kind": "count", "where": "age = 7", "rho": "0.123"}])
+    record.events += [
+        request,
+        Action("publish", SITE, "previous", LATER_S - 2, LATER_S - 2),
+        Action("publish", SITE, "current", LATER_S - 1, LATER_S - 1),
+        Call("POST", "admin", "", LATER_S, LATER_S, status, request.number),
+        *(Action(kind, NETWORK, "", LATER_S + 1, LATER_S + 2) for kind in ("lost_log", "repair")),
+    ]
+    history, sample = History(record), get_last_sample(record)
+    (draw,) = history.list_draws(snapshot, *history.request_ids[request.number])
+    sample.changes[draw] = (snapshot, "0.123", "charged")
+    sample.budget["charged"] = str(Decimal(sample.budget["charged"]) + Decimal("0.123"))
+
+
+def charge_lost_request_on_another_snapshot(record):
+    charge_lost_request(record, snapshot="previous")
+
+
+def charge_rejected_request_before_a_rollback(record):
+    charge_lost_request(record, status=401)
+
+
+def publish_successor_of_a_published_release(record):
+    """No client reads the probe before the drop, but one reads a later release of the catalogue."""
+    publish_successor_too(record, reboot_end_s=LATER_S)
+    (catalogue,) = record.select_events(Catalogue)
+    catalogue.release_ids.reverse()
+
+
+def ignore_pin_after_a_drop(record):
+    """The probe pins a network snapshot without SITE, and its release has that site."""
+
+    def edit(document):
+        document["snapshot"] = get_probe(record).snapshot = "00" * 32
+        del document["sites"][0]
+
+    add_later_call(record, edit_document(record, edit), method="GET", release_id="pinned")
+    record.events += [Action("drop", site, "", 0.0, 0.0) for site in (SITE, OTHER_SITE)]
+
+
+def refuse_for_a_drift_after_an_answered_request(record):
+    record.events.append(Action("drift", SITE, "", LATER_S - 9, LATER_S - 8))
+    add_later_refusal(record, "data_drift")
+
+
+def refuse_for_drift_during_a_store_loss(record):
+    record.events.append(Action("store_loss", SITE, "", LATER_S - 1, LATER_S + 1))
+    add_later_refusal(record, "data_drift")
+
+
+def charge_another_cost_for_a_margin(record):
+    """The record has the expected cost of a request whose body has a margin."""
+    request = record.select_events(Request)[get_probe(record).request_number]
+    request.statistics[0] |= {"rho": "0.123"}
+    request.statistics[0].pop("epsilon", None)
+
+
+def suspend_confirmed_token(record):
+    record.events.append(Action("suspension", "admin", "", LATER_S - 2, LATER_S - 1))
+    record.events.append(Action("suspension", "analyst-0", "", LATER_S - 2, LATER_S + 1))
+    add_later_call(record, get_probe(record), status=401, document_digest=None)
+
+
+def lose_cohort_that_a_backup_has(record):
+    record.events.append(Action("cohort", "adults", "", LATER_S - 4, LATER_S - 3))
+    record.events.append(Action("lost_log", NETWORK, "", LATER_S - 2, LATER_S - 1))
+    fields = {"document_digest": None, "release_id": None, "saved_cohort": "adults"}
+    add_later_call(record, get_probe(record), status=404, **fields)
+
+
+def forget_probe(record, site=SITE):
+    """Restore `site` and the coordinator from backups that precede only the probe's POST."""
+    probe = get_probe(record)
+    record.events.append(Action("lost_time", site, "", probe.start_s, probe.end_s))
+
+
+def change_forgotten_document(record):
+    forget_probe(record)
+    get_probe(record).document_digest = edit_document(record, add_to_value).document_digest
+
+
+def lose_release_after_the_restore_of_a_nonmember(record):
+    forget_probe(record, "site-99")
+    for call in record.select_events(Call):
+        if call.release_id == get_probe(record).release_id and call.method == "GET":
+            call.status, call.document_digest = 404, None
+
+
+def lose_charge_that_a_backup_has(record):
+    record.events += [
+        Action(kind, SITE, "", LATER_S - 2, LATER_S - 1) for kind in ("rollback", "lost_time")
+    ]
+    history = History(record)
+    *_, draw = history.get_draws(history.releases[get_probe(record).release_id], SITE)
+    changes = {draw: ("", "0", "absent")}
+    record.events.append(replace(get_last_sample(record), start_s=LATER_S, changes=changes))
+
+
+def refuse_for_another_sites_account(record):
+    record.events.append(Action("account", OTHER_SITE, "", LATER_S - 1, LATER_S + 1))
+    add_later_refusal(record, "site_policy")
+
+
+def lose_document_of_a_totals_view(record):
+    fields = {"release_id": "lost", "document_digest": None, "totals_digest": "00"}
+    add_later_call(record, get_probe(record), **fields)
+
+
 def refuse_for_a_drop_that_never_happened(record):
     add_later_refusal(record, "roster_changed")
 
@@ -480,7 +627,61 @@ def charge_pooled_request_at_a_drop(record):
     charge_superseded_request(record, site_count=2, upgrade_s=0)
 
 
+def add_totals_read(record, document):
+    encoded = json.dumps(document).encode()
+    record.documents[get_digest(encoded)] = encoded
+    add_later_call(record, get_probe(record), totals_digest=get_digest(encoded))
+
+
+def get_probe_document(record):
+    return json.loads(record.documents[get_probe(record).document_digest])
+
+
+def show_site_values_in_totals(record):
+    add_totals_read(record, get_probe_document(record))
+
+
+def change_totals(record):
+    add_to_total(totals := get_expected_totals(get_probe_document(record)))
+    add_totals_read(record, totals)
+
+
+def omit_missing_site(record):
+    record.events.append(Action("outage", "site-09", "", 0.0, LATER_S))
+
+
+def name_member_as_missing(record):
+    get_probe(record).missing_sites = [SITE]
+
+
+def publish_again_under_an_equal_roster(record):
+    add_later_call(record, get_probe(record), release_id="another")
+
+
+def refuse_pin_of_the_active_sites(record):
+    add_later_refusal(record, "snapshot_retired")
+    record.events[-1].fields["sites"] = []
+    record.events[-1].snapshot = get_probe_document(record)["snapshot"]
+
+
+def cancel_shared_release_for_everyone(record):
+    cancel_probe(record)
+    cancellation, probe = record.events[-1], get_probe(record)
+    cancellation.analyst = "cancelling"
+    fields = {"analyst": "analyst-3", "document_digest": None}
+    add_later_call(record, probe, status=202, **fields)
+    add_later_call(record, probe, method="GET", status=409, fields={"code": "cancelled"}, **fields)
+    record.events[-1].start_s = record.events[-1].end_s = LATER_S + 1
+
+
 EXPECTED_CHECKS = {
+    show_site_values_in_totals: "P2 check_totals_match_documents",
+    change_totals: "P2 check_totals_match_documents",
+    omit_missing_site: "P6 check_missing_sites_are_named",
+    name_member_as_missing: "P6 check_missing_sites_are_named",
+    publish_again_under_an_equal_roster: "P4 check_equal_rosters_share_releases",
+    refuse_pin_of_the_active_sites: "P8 check_pins_work_after_a_return",
+    cancel_shared_release_for_everyone: "P4 check_refusals_have_a_cause",
     refuse_pooled_request_for_a_roster_change: "P4 check_refusals_have_a_cause",
     refuse_pooled_request_for_the_lowest_threshold: "P4 check_refusals_have_a_cause",
     refuse_for_a_drop_that_never_happened: "P4 check_refusals_have_a_cause",
@@ -499,6 +700,7 @@ EXPECTED_CHECKS = {
     redraw_noise: "P3 check_draws_are_sticky",
     rebind_key: "P3 check_idempotency_keys",
     publish_hedged_copy: "P3 check_requests_publish_once",
+    publish_successor_too: "P3 check_requests_publish_once",
     charge_twice: "P4 check_charges_match_documents",
     charge_refused_request: "P4 check_charges_match_documents",
     overspend_budget: "P4 check_nothing_is_overspent",
@@ -510,6 +712,9 @@ EXPECTED_CHECKS = {
     refuse_another_analyst_without_a_policy: "P4 check_refusals_have_a_cause",
     refuse_for_quota: "P4 check_refusals_have_a_cause",
     publish_refused_request: "P4 check_refused_requests_stay_unpublished",
+    cancel_probe: "P4 check_cancellations_take_effect",
+    forbid_cancellation: "P4 check_cancellations_take_effect",
+    refuse_for_a_cancellation_that_never_happened: "P4 check_refusals_have_a_cause",
     ignore_drift: "P5 check_drift_refuses_new_releases",
     ignore_drift_while_another_replica_fails: "P5 check_drift_refuses_new_releases",
     ignore_drift_while_the_reader_repairs_a_store: "P5 check_drift_refuses_new_releases",
@@ -525,6 +730,20 @@ EXPECTED_CHECKS = {
     leave_reservation: "P7 check_no_reservation_remains",
     crash_node: "P7 check_no_failure_was_observed",
     use_stale_snapshot: "P8 check_snapshot_order",
+    charge_lost_request_on_another_snapshot: "P4 check_charges_match_documents",
+    charge_rejected_request_before_a_rollback: "P4 check_charges_match_documents",
+    publish_successor_of_a_published_release: "P3 check_requests_publish_once",
+    refuse_for_a_drift_after_an_answered_request: "P4 check_refusals_have_a_cause",
+    refuse_for_drift_during_a_store_loss: "P4 check_refusals_have_a_cause",
+    charge_another_cost_for_a_margin: "P3 check_draws_are_sticky",
+    suspend_confirmed_token: "P6 check_other_responses_have_no_values",
+    lose_cohort_that_a_backup_has: "P6 check_other_responses_have_no_values",
+    change_forgotten_document: "P2 check_saved_releases_stay_identical",
+    lose_release_after_the_restore_of_a_nonmember: "P2 check_saved_releases_stay_identical",
+    lose_charge_that_a_backup_has: "P2 check_ledgers_lose_nothing",
+    refuse_for_another_sites_account: "P4 check_refusals_have_a_cause",
+    lose_document_of_a_totals_view: "P2 check_totals_match_documents",
+    ignore_pin_after_a_drop: "P8 check_snapshot_order",
     ignore_pin: "P8 check_snapshot_order",
     use_retired_snapshot: "P8 check_snapshot_order",
     ignore_policy: "P8 check_policies_are_enforced",
@@ -563,9 +782,21 @@ def test_checker_accepts_a_reopened_charge_that_another_site_refunded(original_r
     assert list(check_ledgers_lose_nothing(History(record))) == []
 
 
+def test_checker_accepts_a_document_and_its_successor_after_a_reboot(original_record):
+    record = copy.deepcopy(original_record)
+    publish_successor_too(record, reboot_end_s=LATER_S)
+    assert list(check_requests_publish_once(History(record))) == []
+
+
 def test_checker_accepts_a_pooled_charge_under_the_roster_before_a_drop(original_record):
     record = copy.deepcopy(original_record)
     charge_superseded_request(record, site_count=2)
+    assert list(check_charges_match_documents(History(record))) == []
+
+
+def test_checker_accepts_the_charge_of_a_request_that_a_rollback_lost(original_record):
+    record = copy.deepcopy(original_record)
+    charge_lost_request(record)
     assert list(check_charges_match_documents(History(record))) == []
 
 

@@ -14,7 +14,8 @@ import pytest
 
 from stickystats.cluster import processes
 from stickystats.steward.operations import publish_snapshot
-from tests.faults.machines import relay_group
+from stickystats.steward.source_checks import UnreadableSources
+from tests.faults.machines import create_private_directory, relay_group
 from tests.support import ages
 from tests.support.network import wait_until
 
@@ -50,10 +51,9 @@ def wait_for_new_call(calls, *statuses):
     wait_until(lambda: any(call[0] > now_s and call[2] in statuses for call in calls))
 
 
-@pytest.mark.parametrize("holder_count", [1, 2, 3])
-def test_no_release_is_served_while_the_source_is_changed(
-    create_network, tmp_path, monkeypatch, holder_count
-):
+@pytest.fixture
+def export_directory(tmp_path, monkeypatch):
+    """Each replica sees `tmp_path / its name` there."""
     (export_directory := tmp_path / "export").mkdir()
     probe = [*MOUNT_COMMAND, tmp_path, export_directory, "true"]
     if not shutil.which("unshare") or subprocess.run(probe).returncode:
@@ -64,6 +64,24 @@ def test_no_release_is_served_while_the_source_is_changed(
         return [*MOUNT_COMMAND, directory, export_directory, *get_command(config_path, *arguments)]
 
     monkeypatch.setattr(processes, "get_node_command", get_node_command)
+    return export_directory
+
+
+def test_replicas_of_one_host_must_see_the_same_source(create_network, tmp_path, export_directory):
+    options = {"schema_path": ages.write_schema(tmp_path), "budget": ages.BUDGET}
+    network = create_network(site_count=1, coordinator_count=1, **options)
+    source = ages.write_rows(export_directory / "rows.csv", 10)
+    for name in network.get_names(SITE):
+        with pytest.raises(UnreadableSources, match=r"share the host|no replica can read"):
+            publish_snapshot(network.directory / SITE, "people", "s1", [source])
+        ages.write_rows(tmp_path / name / "rows.csv", 10)
+    assert publish_snapshot(network.directory / SITE, "people", "s1", [source]).source_hosts
+
+
+@pytest.mark.parametrize("holder_count", [1, 2, 3])
+def test_no_release_is_served_while_the_source_is_changed(
+    create_network, tmp_path, export_directory, holder_count
+):
     options = {"schema_path": ages.write_schema(tmp_path), "budget": ages.BUDGET, "hosts": HOSTS}
     network = create_network(site_count=1, coordinator_count=1, **options)
     holders = [network.get_leader(SITE), *network.get_followers(SITE)][:holder_count]
@@ -111,3 +129,28 @@ def test_no_release_is_served_while_the_source_is_changed(
             network.start_node(holders[0])
             wait_for_new_call(calls, 409)
             assert {call[2] for call in calls if call[0] > changed_s} <= {202, 409}
+
+
+def test_releases_continue_while_only_the_link_from_leader_to_holder_is_cut(
+    create_network, tmp_path
+):
+    holder = f"{SITE}-r3"
+    options = {"schema_path": ages.write_schema(tmp_path), "budget": ages.BUDGET, "hosts": HOSTS}
+    with create_private_directory(tmp_path / "private", holder) as directory:
+        network = create_network(site_count=1, coordinator_count=1, **options)
+        source = ages.write_rows(directory / "rows.csv", 10)
+        publication = publish_snapshot(network.directory / SITE, "people", "s1", [source])
+        assert len(publication.source_hosts) == 1
+        with relay_group(network, SITE) as isolate_node:
+            network.start_all()
+            isolate_node(holder)
+            wait_until(lambda: network.get_leader(SITE) != holder)
+            isolate_node(network.get_leader(SITE), holder)
+            with record_load(network) as calls:
+                wait_for_new_call(calls, 200)
+                ages.write_rows(source, 11)
+                changed_s = time.monotonic()
+                wait_for_new_call(calls, 409)
+                assert {call[2] for call in calls if call[0] > changed_s} <= {202, 409}
+                ages.write_rows(source, 10)
+                wait_for_new_call(calls, 200)

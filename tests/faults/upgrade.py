@@ -175,6 +175,9 @@ def main() -> bool:
             use_old_version(version, arguments.old_directory) as old_version,
             omit_later_features() if version == "0.3.0" else ExitStack(),
             patch.dict(analysts.BEHAVIOUR_WEIGHTS, request_heavy=HEAVY_REQUEST_WEIGHT),
+            patch.dict(analysts.BEHAVIOUR_WEIGHTS, cancel_new=0),  # No old version has these three.
+            patch.object(analysts, "TOTALS_VIEW_PROBABILITY", 0),
+            patch.object(stewards.Steward, "approve_drops", lambda steward: None),
             start_network(directory, 2, fault_rate=CALL_FAULT_RATE) as network,
         ):
             join_sites(network, 1)

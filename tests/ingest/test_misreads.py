@@ -131,7 +131,7 @@ def test_timestamp_has_the_date_of_its_zone(tmp_path, is_dictionary, is_int96):
 @pytest.mark.parametrize("is_dictionary", [False, True])
 def test_duration_is_not_its_raw_count(tmp_path, is_dictionary):
     array = pa.array([3600], pa.duration("s"))
-    with pytest.raises(LoadError, match="a duration is not a number"):
+    with pytest.raises(LoadError, match=r"missing columns: 'x' \(found 'x\.seconds'\)"):
         load_column(tmp_path, DOSE, array.dictionary_encode() if is_dictionary else array)
 
 

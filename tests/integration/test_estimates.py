@@ -143,7 +143,7 @@ def test_catalogue_pages_and_searches_newest_first(network):
         parameters["before"] = page["next"]
     found += page["releases"]
     assert [item["id"] for item in found] == release_ids[::-1]
-    assert found[0].keys() == {"number", "id", "dataset", "snapshot", "statistics"}
+    assert found[0].keys() == {"number", "id", "dataset", "snapshot", "statistics", "cost", "date"}
     assert fetch_catalogue(network, id=release_ids[1]) == {"releases": [found[3]], "next": None}
     assert fetch_catalogue(network, id="0" * 64) == {"releases": [], "next": None}
     assert fetch_catalogue(network, search="no-such-text") == {"releases": [], "next": None}

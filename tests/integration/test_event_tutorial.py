@@ -1,4 +1,4 @@
-"""Runs the tutorial's study of events on the demo, and checks its tables against DuckDB."""
+"""Runs the studies of the tutorial and the README on the demo, and checks them against DuckDB."""
 
 import signal
 import subprocess
@@ -9,7 +9,7 @@ import matplotlib
 import pytest
 
 from stickystats.demo.events import COXIB_HAZARD_RATIO
-from tests.support.tutorial import read_code_blocks, run_code_blocks
+from tests.support.tutorial import TUTORIAL_PATH, read_code_blocks, run_code_blocks
 
 FOLLOW_UP_SQL = """
 CREATE MACRO read_table(name) AS TABLE
@@ -28,6 +28,12 @@ FROM new_users u LEFT JOIN read_table('conditions') c
     ON c.id = u.id AND c.code LIKE 'K92%' AND c.start > entry AND c.start <= last_day
 GROUP BY u.id, coxib, entry, last_day
 """
+COXIB_BLEEDS_SQL = """
+SELECT count(DISTINCT id)
+FROM (SELECT id, min(start) AS entry FROM read_table('drugs') WHERE code LIKE 'M01AH%' GROUP BY id)
+JOIN read_table('conditions') USING (id)
+WHERE code LIKE 'K92%' AND start BETWEEN entry + 1 AND entry + 365
+"""
 
 
 @pytest.fixture
@@ -39,7 +45,10 @@ def study(tmp_path, monkeypatch):
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any("Ctrl-C" in line for line in process.stdout)
-            yield run_code_blocks(read_code_blocks("python")[-1:])
+            yield run_code_blocks(
+                read_code_blocks("python")[-1:]
+                + read_code_blocks("python", TUTORIAL_PATH.parents[1] / "README.md")
+            )
         finally:
             process.send_signal(signal.SIGINT)
             process.communicate()
@@ -51,6 +60,9 @@ def test_new_user_study(study):
         expected_rows = connection.execute(
             "SELECT count(*), sum(days) FROM follow_up GROUP BY coxib, bled ORDER BY coxib, bled"
         ).fetchall()
+        (bleed_count,) = connection.execute(COXIB_BLEEDS_SQL).fetchone()
+    (cell,) = study["release"].statistics[0].get_totals(only={"bled": True}).to_records()
+    assert abs(cell["estimate"] - bleed_count) <= 1.5 * (cell["high"] - cell["low"])
     cells = {"coxib": [False, True], "bled": [False, True]}
     for derive, column_index in (
         (study["life_table"].get_totals, 0),

@@ -1,4 +1,4 @@
-"""Runs docs/tutorial.md on a cluster of real processes, and checks its tables against DuckDB."""
+"""Runs docs/analyst.md on a cluster of real processes, and checks its tables against DuckDB."""
 
 import csv
 import json
@@ -14,6 +14,7 @@ from stickystats import Count
 from stickystats.client.statistics import encode_request
 from stickystats.demo.synthetic import SCHEMA_PATH
 from tests.support.api import check_charged
+from tests.support.guides import Guide
 from tests.support.network import run_command, start_network
 from tests.support.oracle import Oracle, check_document
 from tests.support.tutorial import read_code_blocks, run_code_blocks
@@ -111,7 +112,7 @@ def test_the_study_costs_its_estimate_once(network, study):
 
 def test_the_reviewer_needs_no_network(study, monkeypatch):
     monkeypatch.delenv("STICKYSTATS_CONFIG")
-    lines = read_code_blocks("sh")[1].splitlines()
+    lines = read_code_blocks("sh")[2].splitlines()
     verification, attrition = (run_command(*shlex.split(line)[1:]).stdout for line in lines)
     assert f"all 3 sites match roster {study['release'].roster}" in verification
     rows = csv.DictReader(attrition.splitlines())
@@ -141,12 +142,16 @@ def test_estimates_charge_nothing_and_name_refusals(network, study):
     check_charged(network, study["estimate"].cost)
 
 
-def test_rare_disease_count(create_network, network, query_rows):
+def test_first_question_and_rare_disease_count(create_network, network, query_rows):
     """It has its own cluster, since the other tests expect only the study's charges."""
     other = create_network(site_count=3, replica_count=1, coordinator_count=1)
     for site, source in network.sources.items():
         other.publish(site, source=source)
-    for line in read_code_blocks("sh")[2].splitlines():
+    output = Guide("analyst.md").run_section(
+        "Ask a first question", other.directory, STICKYSTATS_CONFIG=other.client_config_path
+    )
+    assert "Pooled over 3 sites" in output
+    for line in read_code_blocks("sh")[3].splitlines():
         run_command(*shlex.split(line.replace("demo", str(other.directory)))[1:])
     with other.create_client() as client:
         names = run_code_blocks([read_code_blocks("python")[STUDY_BLOCK_COUNT]], client=client)

@@ -1,4 +1,4 @@
-"""Runs docs/network.md and docs/steward.md: an operator and two hospitals, in separate directories.
+"""Runs docs/operator.md and docs/steward.md: an operator and two hospitals in separate directories.
 
 They exchange only the invitation files and what the guides tell them to compare.
 """
@@ -47,7 +47,7 @@ def write_export(path, row_count):
 
 class Organisations:
     def __init__(self, base_directory):
-        self.network_guide, self.steward_guide = Guide("network.md"), Guide("steward.md")
+        self.operator_guide, self.steward_guide = Guide("operator.md"), Guide("steward.md")
         self.operator, self.north, self.south = (
             base_directory / name for name in ("operator", "north", "south")
         )
@@ -56,7 +56,7 @@ class Organisations:
         self.machines = [base_directory / f"south-machine-{index}" for index in range(3)]
 
     def run_operator_section(self, heading, block=None, **variables):
-        return self.network_guide.run_section(heading, self.operator, block, **variables)
+        return self.operator_guide.run_section(heading, self.operator, block, **variables)
 
     def invite_hospital(self, hospital):
         output = self.run_operator_section("Invite a site", 0, SITE=hospital.name)
@@ -113,7 +113,7 @@ def test_guides_from_scratch(organisations):
         status = run_operator("Invite a site", 1)
         assert all(fingerprint in status for fingerprint in fingerprints)
         for hospital in (north, south):
-            roster = run_operator("Add and drop sites", 0, SITE=hospital.name)
+            roster = run_operator("Invite a site", 2, SITE=hospital.name)
         assert roster.count("approve dataset, publish") == 2
         for hospital in (north, south):
             offer = organisations.approve_offer(hospital, is_new_dataset=True)
@@ -132,6 +132,7 @@ def test_guides_from_scratch(organisations):
         check_analyst(organisations, first_release.id)
         check_limits(organisations, client)
         check_schema_extension(organisations, client)
+        check_backups_and_monitoring(organisations)
 
         audit = run_steward("Audit", north, 0)
         assert "The chain is intact on north-r1, north-r2, north-r3" in audit
@@ -145,14 +146,14 @@ def test_guides_from_scratch(organisations):
         write_export(south / "new-export.csv", 5)
         client.release("patients", [{"kind": "count", "rho": "0.04"}])
 
-        run_operator("Add and drop sites", 1, SITE="south")
+        run_operator("Handle an outage", SITE="south")
         assert re.search(r"south +\S+ +dropped", organisations.approve_offer(north))
         run_operator("Remove a site", SITE="south")
         document = json.loads(client.release("patients", [count]).document)
         assert [site["name"] for site in document["sites"]] == ["north"]
 
     assert "stopped: 3" in run_steward("Stop", north)
-    assert organisations.network_guide.get_unexecuted_blocks() == []
+    assert organisations.operator_guide.get_unexecuted_blocks() == []
     assert organisations.steward_guide.get_unexecuted_blocks() == []
     secret = json.loads((north / "site/site.keys").read_text())["keys"]["noise_key"].encode()
     assert not any(secret in path.read_bytes() for path in operator.rglob("*") if path.is_file())
@@ -173,6 +174,14 @@ def check_analyst(organisations, release_id):
     run_command("verify", release_id, "--roster-id", roster_id, "--config", config_path)
     result = run_command("analyst", "create", "bob", "--config", coordinator / "client.toml")
     assert "bob has the default quota of patients: 0.01" in result.stderr
+
+
+def check_backups_and_monitoring(organisations):
+    for directory in (organisations.operator, organisations.north):
+        (directory / "passphrase.txt").write_text("correct horse battery staple\n")
+    organisations.run_operator_section("Back up")
+    organisations.steward_guide.run_section("Back up", organisations.north)
+    assert "stickystats_site_state" in organisations.run_operator_section("Monitor")
 
 
 def check_limits(organisations, client):

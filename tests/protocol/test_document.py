@@ -13,7 +13,7 @@ from stickystats.privacy.noise import sample_noise
 from stickystats.protocol import parallel
 from stickystats.protocol.document import InvalidDocument, assemble_document, expand_document
 from stickystats.protocol.document_verification import verify_document
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.query.canonical.predicate import CategorySet
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Measure, Statistic, ValuesAxis
 from tests.support.documents import create_assembly_job, create_roster

@@ -13,7 +13,7 @@ from stickystats.privacy.amounts import parse_cost
 from stickystats.protocol.document import InvalidDocument, assemble_document, expand_document
 from stickystats.protocol.document_verification import verify_document
 from stickystats.protocol.masks import sum_masked_values
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.query.statistics.model import EdgesAxis, Measure, Statistic, ValuesAxis
 from tests.support.documents import (
     create_assembly_job,

@@ -10,17 +10,15 @@ from stickystats.protocol.keys import SiteKeys, get_member
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.seal import (
     SHARE_SIZE_BYTES,
-    InvalidReply,
     Sealer,
     SiteValues,
     _create_cipher,
     get_batch_id,
     get_reply_size,
-    get_signed_message,
     open_replies,
-    split_signed_values,
 )
 from stickystats.protocol.signatures import verify_signatures
+from stickystats.protocol.signed_values import InvalidReply, get_signed_message, split_signed_values
 
 RELEASE_ID = bytes(range(32))
 BATCH_ID = get_batch_id([RELEASE_ID])

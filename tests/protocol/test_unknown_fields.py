@@ -6,7 +6,7 @@ from importlib import import_module
 import msgspec
 import pytest
 
-from stickystats.coordinator.state.model import Account, CoordinatorState
+from stickystats.coordinator.state.model import Account, CoordinatorState, Request
 from stickystats.protocol import messages
 from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT
 from stickystats.protocol.state_format import STATE_FORMAT, decode_state
@@ -18,12 +18,12 @@ ENCODED_MODULES = (
     "consensus.messages",
     "coordinator.state.model",
     "coordinator.state.overview",
-    "protocol.messages",
+    "protocol.messages.fields",
     "runtime.net.connection",
     "runtime.net.rpc",
     "site.server.methods",
     "site.state.audit",
-    "site.state.ledger",
+    "site.state.draws",
     "site.state.model",
 )
 
@@ -80,3 +80,15 @@ def test_legacy_state_loses_only_its_obsolete_fields():
     state_type = dict[str, list[Account | None]]
     state = decode_state(bytes([LAST_LEGACY_STATE_FORMAT]) + encoded, state_type)
     assert state == {"a": [None, Account(charged=amount)]}
+
+
+def test_legacy_request_moves_its_fields_into_their_parts():
+    request = Request(b"", "patients", b"", (), {}, [], attempt=7)
+    request.quota.amount, request.votes.signatures, request.form.source = 5, {7: b"yes"}, b"{}"
+    request.delivery.key_groups, request.legacy.rollback_id = [3], b"id"
+    fields = msgspec.to_builtins(request)
+    for part_name in ("form", "quota", "votes", "delivery", "legacy"):
+        fields |= fields.pop(part_name)
+    assert {"reserved_quota", "extra_quota", "vote_signatures", "vote_time_ms"} <= fields.keys()
+    encoded = bytes([LAST_LEGACY_STATE_FORMAT]) + msgspec.json.encode(fields)
+    assert decode_state(encoded, Request) == request

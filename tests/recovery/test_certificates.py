@@ -63,13 +63,13 @@ def test_revoked_certificate_is_refused_by_both_groups(network, holder, observer
 def test_revoked_admin_certificate_stays_refused_after_a_restart(network, tmp_path):
     site_directory, copy = network.directory / "site-01", tmp_path / "copy"
     shutil.copytree(site_directory, copy, ignore=shutil.ignore_patterns("data"))
-    arguments = ("--dataset", "people", "--timeout", "1")
+    arguments = ("--dataset", "people")
     run_command("site", "budget", copy, *arguments)
     run_command("certificates", "revoke", site_directory, "admin")
     (site_directory / "site-01.crl").unlink()  # As on a machine that only runs a replica.
     run_command("cluster", "restart", site_directory)
-    assert run_command("site", "budget", copy, *arguments, check=False).returncode == 1
     run_command("site", "budget", site_directory, *arguments)
+    assert run_command("site", "budget", copy, *arguments, check=False).returncode == 1
 
 
 def test_restart_refuses_a_broken_key_and_status_shows_a_near_expiry(network):

@@ -7,8 +7,8 @@ import uvloop
 from msgspec.structs import replace
 
 from stickystats.cluster.monitoring.status import get_cluster_status
-from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.messages import Row
+from stickystats.consensus.storage.disk import get_first_revision
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import encode

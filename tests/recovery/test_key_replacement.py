@@ -1,4 +1,4 @@
-"""The runbook's replacement of a site's keys and of a group's authority, under load."""
+"""The documented replacement of a site's keys and of a group's authority, under load."""
 
 import json
 import re
@@ -25,7 +25,7 @@ from tests.support.recovery import (
     wait_until_stopped,
 )
 
-GUIDE = Guide("runbook.md")
+GUIDE = Guide("certificates.md")
 KEYS_HEADING = "Replace a site's keys"
 
 

@@ -1,4 +1,4 @@
-"""Runs every command of docs/runbook.md against one cluster, each after the fault that it mends."""
+"""Runs the commands of `PAGES` against one cluster, each after the fault that it mends."""
 
 import base64
 import json
@@ -15,6 +15,7 @@ from tests.support.guides import Guide
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import run_load, start_ages_network, wait_until_stopped
 
+PAGES = ("runbook.md", "recovery.md", "certificates.md")
 PASSPHRASE = "correct horse battery staple"
 # test_key_replacement.py runs these.
 KEY_HEADINGS = {"Replace a site's keys", "Replace an authority", "Announce an authority"}
@@ -23,7 +24,7 @@ KEY_HEADINGS = {"Replace a site's keys", "Replace an authority", "Announce an au
 class Runbook:
     def __init__(self, network):
         self.network = network
-        self.guide = Guide("runbook.md")
+        self.guide = Guide(*PAGES)
         self.outputs = []
         self.secrets = {PASSPHRASE}
         self.record_secrets()
@@ -36,6 +37,13 @@ class Runbook:
         self.network.nodes = {node.name: node for node in list_nodes(directory)}
         self.record_secrets()
         return self.outputs[-1]
+
+    def create_backup(self, group, backup):
+        directory = self.network.directory
+        arguments = (directory / backup, "--passphrase-file", directory / "passphrase.txt")
+        for command in (("create", directory / group), ("verify",)):
+            result = run_command("backup", *command, *arguments)
+            self.outputs += [result.stdout, result.stderr]
 
     def restore_backup(self, group, backup):
         names = self.network.get_names(group)
@@ -66,13 +74,13 @@ def check_restarts_under_load(runbook, network):
     boot_ids = get_boot_ids(network)
     serials = run_command("certificates", "list", network.directory / "site-01").stdout
     with run_load(network) as releases:
-        assert runbook.run("Restart or upgrade").count(": restarted") == len(network.nodes)
+        assert runbook.run("Restart").count(": restarted") == len(network.nodes)
         assert not boot_ids & get_boot_ids(network)
         renewal = runbook.run("Renew certificates")
         runbook.run("Revoke a certificate", HOLDER="site-01-r2")
         runbook.run("Reconcile the ledgers", block=0)
-        runbook.run("Back up")
-        runbook.run("Verify a backup")
+        runbook.create_backup("site-01", "site.backup")
+        runbook.create_backup("coordinator", "coordinator.backup")
     assert len(releases) > len(network.nodes)
     old_serials = re.findall(r"\b[0-9a-f]{30,}\b", serials)
     assert len(old_serials) == 4 and not any(serial in renewal for serial in old_serials)

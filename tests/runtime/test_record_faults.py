@@ -9,8 +9,8 @@ from random import Random
 
 import pytest
 
-from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.storage.disk import get_first_revision
 from stickystats.runtime.records import key_filter, pending_keys
 from tests.support.records import (
     create_ascending_records,

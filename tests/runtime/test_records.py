@@ -8,8 +8,8 @@ import msgspec
 import pytest
 import zstandard
 
-from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
+from stickystats.consensus.storage.disk import get_first_revision
 from stickystats.runtime.records import (
     key_filter,
     key_pages,

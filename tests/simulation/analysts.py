@@ -2,12 +2,14 @@
 
 from dataclasses import dataclass, replace
 from decimal import Decimal
+from math import inf
 
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
-from stickystats.site.state.policy import SOURCES_LOST_REFUSAL, UNPINNED_ROSTER_REFUSAL
+from stickystats.site.state.policy import REPLACED_ROSTER_REFUSAL, SOURCES_LOST_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
+from tests.simulation.cancellations import cancel_request, may_be_cancelled
 from tests.simulation.fixtures import (
     EVENT_QUERIES,
     EXTENSION_EVENT_QUERIES,
@@ -28,7 +30,7 @@ from tests.simulation.scheduler import require
 from tests.support.pooled import get_requested_definition
 
 ANALYST_NAMES = ("ana", "ben", "cho")
-WITHDRAWAL_CODES = ("roster_changed", "unavailable")
+WITHDRAWAL_CODES = ("roster_changed", "unavailable", "cancelled")
 
 
 @dataclass(eq=False)
@@ -41,7 +43,9 @@ class Submission:
     is_ambiguous: bool = False  # A replica died before it answered, so the command may apply.
     release_id: bytes | None = None  # Set once the analyst has the document.
     refusal: object = None
+    refused_ms: float = inf  # When the analyst got it.
     is_admitted: bool = False
+    admitted_id: bytes | None = None
 
 
 def get_requested_definitions(attempt):
@@ -59,7 +63,7 @@ class Analysts:
             self._queries += EVENT_QUERIES[: world.profile.query_count]
             self._queries += EXTENSION_EVENT_QUERIES * world.profile.extends_schema
         self._submissions = []
-        self._ids_by_key = {}
+        self._answered_by_key = {}  # The latest submission that got a document.
         self._pinned_attempts = {}  # By network snapshot id: an attempt that was published on it.
 
     def run_workload(self):
@@ -78,7 +82,8 @@ class Analysts:
             candidates = POOLED_QUERIES[: profile.query_count]
             candidates += POOLED_EVENT_QUERIES[: profile.query_count] * profile.has_events
         queries = random.choices(candidates, k=random.choice([1, 1, 1, 2, 3]))
-        key = f"{self._dataset.name}-{random.randrange(20)}" if random.random() < 0.25 else None
+        has_key = random.random() < profile.key_rate
+        key = f"{self._dataset.name}-{random.randrange(profile.key_count)}" if has_key else None
         pinned_id = None
         if self._submissions and random.random() < 0.25:
             earlier = random.choice(self._submissions[-4:])
@@ -110,9 +115,14 @@ class Analysts:
             yield 100
         submission.refusal, submission.is_admitted = outcome.refusal, outcome.refusal is None
         if submission.is_admitted:
+            submission.admitted_id = outcome.release_id
+            rate = world.profile.cancellation_rate
+            if rate and world.is_faulty and self._random.random() < rate:
+                world.start_work(cancel_request(world, analyst, outcome.release_id), self._dataset)
             known_replica = replica if self._random.random() < 0.8 else None
             yield from self._fetch_release(submission, outcome.release_id, node, known_replica)
         if submission.refusal is not None:
+            submission.refused_ms = world.scheduler.now_ms
             self._check_refusal(submission)
             if submission.refusal.code in WITHDRAWAL_CODES and self._random.random() < 0.7:
                 world.counters["request sent again"] += 1
@@ -130,6 +140,10 @@ class Analysts:
             require(is_stable, "P2: a saved release did not read back")
             world.counters["release read again"] += 1
         return submission
+
+    def _may_be_cancelled(self, submission):
+        fields = (submission.command.analyst, submission.admitted_id, submission.started_ms)
+        return may_be_cancelled(self._world, *fields)
 
     def _may_be_lost(self, submission):
         return submission.rollback_count != self._model.rollback_count
@@ -151,6 +165,8 @@ class Analysts:
             yield 20
 
     def _is_transient(self, refusal):
+        if refusal.code == "unavailable" and "revoked token" in refusal.detail:
+            return True  # Until the sweep of the revocation has finished.
         if refusal.code == "unavailable":  # The dataset is closed.
             return self._model.rollback_count > 0
         return refusal.code == STALE_SCHEMA
@@ -159,7 +175,7 @@ class Analysts:
         """Long-poll a release. Only `known_replica`, which admitted it, needs no read barrier."""
 
         def read_release(coordinator, resolve, release_id=release_id):
-            release = coordinator.machine.get_release(release_id)
+            release = coordinator.machine.get_visible_release(release_id)
             if self._may_be_lost(submission):
                 return resolve((None, None))
             require(release is not None, "P7: an accepted request is unknown")
@@ -205,15 +221,15 @@ class Analysts:
             and not attempt.started_ms < submission.started_ms
         )
         if command.idempotency_key is not None:
-            key = (command.analyst, command.idempotency_key, model.rollback_count)
-            first_id = self._ids_by_key.setdefault(key, release_id)
-            # A refusal releases the key, and another analyst's request may then succeed.
-            is_stable = first_id == release_id or {first_id, release_id} & model.refused_ids
-            require(is_stable, f"P3: the key {key} gave two releases")
+            self._check_key(submission)
         if command.network_snapshot_id is not None:
             self._world.counters["release pinned"] += 1
-            is_pinned = network_id == command.network_snapshot_id or self._is_successor(
-                attempt, self._pinned_attempts[command.network_snapshot_id]
+            pinned = self._pinned_attempts.get(command.network_snapshot_id)
+            is_pinned = (
+                network_id == command.network_snapshot_id
+                or (attempt.roster.members, attempt.snapshots)
+                == (pinned.roster.members, pinned.snapshots)
+                or self._is_successor(attempt, pinned)
             )
             require(is_pinned, "P8: the release is not on the pinned snapshot")
         elif command.idempotency_key is None:
@@ -224,6 +240,39 @@ class Analysts:
                     current = model.list_reported_values(site, site.snapshot, start_ms)
                 is_current = snapshot in current
                 require(is_current, f"P8: {name} served {snapshot} after it rotated to {current}")
+
+    def _check_key(self, submission):
+        """A key gives one release, unless a refusal or a cancellation has released it since."""
+        command, release_id = submission.command, submission.release_id
+        key = (command.analyst, command.idempotency_key, self._model.rollback_count)
+        previous, previous_id = self._answered_by_key.get(key, (submission, release_id))
+        self._answered_by_key[key] = (submission, release_id)
+        self._world.counters["key used again"] += previous is not submission
+        start_ms = min(previous.started_ms, submission.started_ms)
+        # A submission can miss its refusal, if another analyst's equal request then succeeds.
+        is_stable = previous_id == release_id or any(
+            self._model.refusal_times_ms.get(item, -inf) >= start_ms
+            for item in (previous_id, release_id)
+        )
+        is_stable = is_stable or any(map(self._may_be_cancelled, self._list_key_uses(command)))
+        require(is_stable, f"P3: the key {key} gave two releases")
+
+    def _list_key_uses(self, command):
+        return [
+            other
+            for other in self._submissions
+            if (other.command.analyst, other.command.idempotency_key)
+            == (command.analyst, command.idempotency_key)
+        ]
+
+    def _may_hold_key(self, submission, start_ms):
+        """Return whether `submission` can have bound its key at any time since `start_ms`."""
+        return (
+            submission.refused_ms >= start_ms
+            or submission.refusal.code == "unavailable"
+            or submission.is_ambiguous
+            or self._may_be_lost(submission)
+        )
 
     def _check_definitions(self, queries, attempt):
         """The form of schema version 1 omits rows of any snapshot that has version 2."""
@@ -284,14 +333,10 @@ class Analysts:
             command.idempotency_key
             and len(self._model.active_rosters) > 1
             and any(
-                (other.command.analyst, other.command.idempotency_key)
-                == (command.analyst, command.idempotency_key)
-                and (
-                    other.is_ambiguous
-                    or self._may_be_lost(other)
-                    or (other.refusal and other.refusal.code == "unavailable")
-                )
-                for other in self._submissions
+                other.is_ambiguous
+                or self._may_be_lost(other)
+                or (other.refusal and other.refusal.code == "unavailable")
+                for other in self._list_key_uses(command)
             )
         ):
             return True
@@ -313,6 +358,9 @@ class Analysts:
         """A refusal needs a cause: with no overspending, exactly k competing requests succeed."""
         refusal = submission.refusal
         self._world.counters[f"refusal: {refusal.code}"] += 1
+        if refusal.code == "cancelled":
+            has_cause = self._may_be_cancelled(submission) or self._may_be_lost(submission)
+            require(has_cause, f"P7: another analyst cancelled for {submission.command.analyst}")
         if refusal.code in WITHDRAWAL_CODES and submission.is_admitted:
             return  # The model has checked its log entry.
         has_cause = self._has_refusal_cause(submission, refusal, refusal.sites)
@@ -370,9 +418,8 @@ class Analysts:
             case "idempotency_conflict":
                 has_cause = any(
                     (other.command, other.queries) != (command, submission.queries)
-                    and other.command.analyst == command.analyst
-                    and other.command.idempotency_key == command.idempotency_key
-                    for other in self._submissions
+                    and self._may_hold_key(other, submission.started_ms)
+                    for other in self._list_key_uses(command)
                 )
             case _:
                 has_cause = False
@@ -380,7 +427,7 @@ class Analysts:
 
     def _uses_replaced_roster(self, refusal, definitions):
         """Sites refuse a roster whose replacement the coordinator has lost."""
-        return UNPINNED_ROSTER_REFUSAL.detail in refusal.detail and any(
+        return REPLACED_ROSTER_REFUSAL.detail in refusal.detail and any(
             attempt.roster.version < self._model.lost_roster_version
             for attempt in self._model.attempts.values()
             if get_requested_definitions(attempt) == definitions

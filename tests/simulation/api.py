@@ -1,4 +1,4 @@
-"""Submits a request's body to one coordinator replica, through the HTTP API's own parser."""
+"""Calls one coordinator replica as the HTTP API does, and with the API's own parser."""
 
 from functools import lru_cache
 from types import SimpleNamespace
@@ -31,29 +31,60 @@ def _check_dataset_is_open(machine, command):
     """As the release handler does, refuse a new request to a closed dataset without an entry."""
     if not machine.state.datasets[command.dataset].is_open:
         statistic_ids = list(map(get_statistic_id, command.definitions))
-        release_id = get_release_id(machine.admission.resolve_network(command), statistic_ids)
-        if not machine.admission.is_admitted(release_id):
+        release_id = get_release_id(
+            machine.admission.checks.resolve_network(command), statistic_ids
+        )
+        if not machine.admission.checks.is_admitted(release_id):
             machine.registry.check_dataset_is_open(command.dataset)
+
+
+def _build_command(coordinator, analyst, body, key):
+    """Return the `Admit`, or the `Refusal` of a request that needs no log entry."""
+    parser = BodyParser(coordinator, SimpleNamespace(run_job=_run_job))
+    request = ApiRequest("POST /v1/releases", None, {}, {}, key, body)
+    try:
+        command, _ = run_coroutine(parser.build_command(Caller(analyst, False, None), request, key))
+        _check_dataset_is_open(coordinator.machine, command)
+    except Refused as error:
+        return error.refusal
+    except InvalidRequest as error:
+        return Refusal(INVALID_REQUEST, str(error))
+    return command
 
 
 def submit_body(node, analyst, body, key, **changes):
     """Return a future for the `Outcome`, as `Node.request` does. `changes` alter the command."""
+    fields = (analyst, body, key)
 
     def submit_command(coordinator, resolve, is_current=False):
-        parser = BodyParser(coordinator, SimpleNamespace(run_job=_run_job))
-        request = ApiRequest("POST /v1/releases", None, {}, {}, key, body)
-        try:
-            caller = Caller(analyst, False, None)
-            command, _ = run_coroutine(parser.build_command(caller, request, key))
-            _check_dataset_is_open(coordinator.machine, command)
-        except Refused as error:
-            refusal = error.refusal
-        except InvalidRequest as error:
-            refusal = Refusal(INVALID_REQUEST, str(error))
-        else:
-            return coordinator.submit(replace(command, **changes), resolve)
+        # Most calls are retries at a closed dataset, whose state has not changed since.
+        result = coordinator.cached_refusals.get(fields) or _build_command(coordinator, *fields)
+        if not isinstance(result, Refusal):
+            return coordinator.submit(replace(result, **changes), resolve)
+        coordinator.cached_refusals[fields] = result
         if is_current:
-            return resolve(Outcome(refusal=refusal))
+            return resolve(Outcome(refusal=result))
         node.replica.request_read(lambda: submit_command(coordinator, resolve, is_current=True))
 
     return node.request(submit_command)
+
+
+def _select_node(world):
+    return world.random.choice(world.api_nodes or world.coordinator.nodes)
+
+
+def confirm_command(world, command):
+    """Submit `command` to any replica, and return whether it is known to have taken effect."""
+    node = _select_node(world)
+    outcome = yield node.request(lambda coordinator, resolve: coordinator.submit(command, resolve))
+    return outcome is not None and outcome.refusal is None
+
+
+def read_state(world, read_machine):
+    """Read any replica behind a barrier, as the API does. Return `None` if the replica stops."""
+    node = _select_node(world)
+
+    def request_read(coordinator, resolve):
+        node.replica.request_read(lambda: resolve(read_machine(coordinator.machine)))
+
+    return (yield node.request(request_read))

@@ -1,6 +1,6 @@
 """One dataset of a run: its model and actors, the probe of its budgets, and its audit."""
 
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.protocol.document import expand_document
@@ -16,6 +16,7 @@ from tests.simulation.fixtures import (
 )
 from tests.simulation.quota_model import get_quota_bounds
 from tests.simulation.scheduler import require, wait_until
+from tests.simulation.standing_approvals import check_pooled_repeats
 from tests.simulation.stewards import Steward
 
 
@@ -135,6 +136,8 @@ class DatasetRun:
         require(not holders, f"P7: reservations remain at {holders}")
         self.analysts.check_releases_were_requested()
         self._check_releases_were_recovered()
+        if self._world.profile.max_dropped_sites:
+            check_pooled_repeats(self.model)
         state = self._world.get_coordinator_state()
         form_version = get_form_version(state.datasets[self.name].lineage)
         self._world.counters[f"form version: {form_version}"] += 1

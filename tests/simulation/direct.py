@@ -9,7 +9,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
 from stickystats.protocol.roster import get_roster_id
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values

@@ -4,6 +4,7 @@ from math import inf
 from typing import NamedTuple
 
 from tests.simulation.hosts import SYNC_MS
+from tests.simulation.lost_time import has_justified_lost_time
 from tests.simulation.scheduler import wait_until
 from tests.support.memory_disk import Files, SimulatedCrash
 
@@ -244,6 +245,8 @@ class Faults:
         group.shut_down()
         group.rollback_count += 1
         group.on_election = None
+        if group is not world.coordinator:
+            group.had_lost_time |= has_justified_lost_time(group)
         group.history.roll_back(backup.applied_index, backup.unapplied_commits)
         group.roll_back_models(backup.saved_models)
         self._count_double_rollbacks(group)

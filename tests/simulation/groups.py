@@ -8,7 +8,7 @@ from stickystats.coordinator.state import commands
 from stickystats.protocol import messages
 from stickystats.protocol.batch import open_batch
 from stickystats.protocol.document import assemble_document
-from stickystats.protocol.seal import SIGNATURE_SIZE_BYTES, InvalidReply
+from stickystats.protocol.signed_values import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.query.events.vocabulary import get_unavailable_vocabulary
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.pooled import read_mechanism
@@ -46,6 +46,7 @@ class SiteGroup(Group):
         self.services = {}  # By node: those of its latest boot.
         self.store_holders = {}  # By store key: the nodes that have an intact copy.
         self.is_added = not genesis
+        self.had_lost_time = False  # With a cause, in entries that a rollback has discarded.
         self._logged_epoch = 0
         self.highest_epoch = 0  # That it has logged, even if a rollback has lost the entry.
 
@@ -95,7 +96,7 @@ class SiteGroup(Group):
         if self.world.random.random() < self.world.profile.failure_rate:
             return "retry"
         if job.has_events:
-            bound = job.bind_events(get_unavailable_vocabulary)
+            bound = job.create_binder(get_unavailable_vocabulary)()
             is_bound = isinstance(bound, BoundRelease)
             self.world.counters["event form bound" if is_bound else "event form refused"] += 1
             if not is_bound:
@@ -143,7 +144,7 @@ class SiteGroup(Group):
             message = messages.decode_site_message(payload)
             if isinstance(message, messages.RecoveryAnswer):
                 return messages.encode(forge_payers(world, message))
-            if isinstance(message, messages.Status) and message.log_position:
+            if isinstance(message, messages.Status) and message.rollback.log_position:
                 # Sent in addition, because a site that never reports the truth may stall a dataset.
                 forged = messages.encode(forge_status(world, message))
                 world.network.send(node, world.network.nodes[peer.replica], forged)
@@ -164,7 +165,12 @@ class SiteGroup(Group):
 class ObservedCoordinator(Coordinator):
     serves_reads = False
 
+    def restore(self, state):
+        self.cached_refusals = {}  # The API's answers in the current state. See `submit_body`.
+        super().restore(state)
+
     def apply(self, command):
+        self.cached_refusals.clear()
         super().apply(command)
         if self.serves_reads:
             serve_reads(self.machine)

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from stickystats.consensus.witness import decode_witness
+from stickystats.consensus.storage.witness import decode_witness
 from tests.simulation.scheduler import require
 
 

@@ -8,8 +8,8 @@ from zlib import crc32
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.interface import Peer
-from stickystats.consensus.paths import PATH_PREFIX
-from stickystats.consensus.probes import Readings
+from stickystats.consensus.leadership.paths import PATH_PREFIX
+from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.replica import Replica
 from stickystats.protocol.messages import COORDINATOR_GROUP
 from stickystats.versions import MAX_PROTOCOL_VERSION

@@ -1,10 +1,14 @@
 """Reports what each entry of the coordinator's log changes to the models, and checks its epochs."""
 
+from msgspec.structs import replace
+
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.spilled_requests import SpilledRequests
 from stickystats.coordinator.state.archive import Archive, RefusedRelease
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.state_format import decode_state
+from tests.simulation.cancellations import CancellationChecker
 from tests.simulation.direct import MemoryRecords
 from tests.simulation.fixtures import convert_amount, get_draw
 from tests.simulation.model import Model
@@ -17,6 +21,7 @@ class LogObserver:
     def __init__(self, world, history):
         self._world, self._history, self._counters = world, history, world.counters
         self._document_parts = {}
+        self._cancellation_targets = set()  # Release ids, and the names of revoked analysts.
         self.load_history()
 
     def load_history(self):
@@ -24,15 +29,25 @@ class LogObserver:
         entries = self._history.entries
         self._records = MemoryRecords(self._history.get_records(len(entries)))
         self._archive = Archive(self._records)
+        self._cancellations = CancellationChecker()
         self._unreported_sites = set()  # Since the latest cold start.
         self._epoch_count, self._has_epoch = 0, False  # Since the latest rollback.
-        self._save_state(
-            decode_state(entries[-1].state, CoordinatorState) if entries else CoordinatorState()
-        )
+        state = decode_state(entries[-1].state, CoordinatorState) if entries else CoordinatorState()
+        self._save_state(self._add_spilled_requests(state))
+
+    def _add_spilled_requests(self, state):
+        """The models treat them like any waiting request."""
+        records = SpilledRequests(self._records)
+        spilled = [records.get_request(item.sequence) for item, _ in records.scan_summaries(0)]
+        first_sequence = spilled[0].sequence if spilled else 0
+        require(state.first_spilled_sequence == first_sequence, "P7: a spilled request is lost")
+        self._counters["request spilled"] += bool(spilled)
+        return replace(state, requests=state.requests | {item.release_id: item for item in spilled})
 
     def _save_state(self, state):
         self._epoch, self._catalogue_size = state.epoch, state.catalogue_size
         self._last_attempt, self._term = state.last_attempt, state.incarnation_term
+        self._payers = {key: request.analyst for key, request in state.requests.items()}
         self._active_requests = {
             key: (request.attempt, request.network_snapshot_id)
             for key, request in state.requests.items()
@@ -41,6 +56,7 @@ class LogObserver:
 
     def inspect_entry(self, entry, state):
         self._records.update(self._history.entries[-1].writes)
+        state = self._add_spilled_requests(state)
         for item in entry.entries if isinstance(entry, commands.CloseBatch) else [entry]:
             self._inspect_command(getattr(item, "command", item), state)
         self._inspect_registry(state)
@@ -48,6 +64,7 @@ class LogObserver:
         self._inspect_catalogue(state)
         self._inspect_open_requests(state)
         self._inspect_withdrawals(state)
+        self._cancellations.inspect_entry(entry, state, self._unreported_sites)
         self._save_state(state)
         for model in self._world.models.values():
             if model.on_entry:
@@ -83,6 +100,10 @@ class LogObserver:
                     self._inspect_settlement(command.site, number, is_charged)
             case commands.AbandonReleases():
                 self._world.models[command.dataset].abandoned_ids.update(command.release_ids)
+            case commands.CancelRelease():
+                self._cancellation_targets.add(command.release_id)
+            case commands.SetToken(token_hash=None):
+                self._cancellation_targets.add(command.name)
             case commands.RecordColdStart():
                 self._unreported_sites = set(state.sites)
                 for request in state.requests.values():
@@ -173,7 +194,15 @@ class LogObserver:
             if refusal.code == "roster_changed":
                 target = self._archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
                 model.check_drop_refusal(release_id, number, roster, target)
+            if refusal.code == "cancelled":
+                has_cause = self._cancellation_targets & {release_id, self._payers[release_id]}
+                require(has_cause, f"P7: attempt {number} was cancelled by nobody")
+                is_decided = number in model.decided_numbers
+                require(not is_decided, f"P2: a cancellation aborted the decided attempt {number}")
+                has_reports = self._unreported_sites.isdisjoint(roster.site_names)
+                require(has_reports, f"P2: attempt {number} was cancelled before the reports")
+                model.withdrawn_numbers.add(number)
             if refusal.code == "unavailable":
                 model.check_retryable_refusal(release_id, number)
             else:
-                model.refused_ids.add(release_id)
+                model.refusal_times_ms[release_id] = self._world.scheduler.now_ms

@@ -29,15 +29,34 @@ def count_permitted_accounts(group):
     return min(account_count, group.world.coordinator.rollback_count)
 
 
-def has_unaccounted_time(group, dataset):
-    """Read the state after the last committed entry."""
-    state = decode_state(group.history.entries[-1].state, SiteState)
+def count_accounts(group, dataset):
+    """Count the entries of the group's current log that ended unaccounted time of `dataset`."""
+    states = (decode_state(item.state, SiteState) for item in group.history.entries)
+    flags = (_is_unaccounted(state, dataset) for state in states)
+    return sum(previous and not current for previous, current in pairwise(flags))
+
+
+def _is_unaccounted(state, dataset):
     return dataset in state.datasets and state.datasets[dataset].has_unaccounted_time
 
 
-def may_lost_time_refuse(group, dataset, refusal, submission):
-    """Such a site also disallows pooled output, until its steward sets that policy again."""
+def has_unaccounted_time(group, dataset):
+    """Read the state after the last committed entry."""
+    return _is_unaccounted(decode_state(group.history.entries[-1].state, SiteState), dataset)
+
+
+def has_justified_lost_time(group):
     if not count_permitted_accounts(group):
+        return False
+    return decode_state(group.history.entries[-1].state, SiteState).has_lost_time
+
+
+def may_lost_time_refuse(group, dataset, refusal, submission):
+    """Such a site also disallows pooled output, until its steward sets that policy again.
+
+    The coordinator's copy of that policy outlives a later rollback of the site.
+    """
+    if not (group.had_lost_time or count_permitted_accounts(group)):
         return False
     is_unaccounted = has_unaccounted_time(group, dataset)
     site, start_ms = group.world.models[dataset].sites[group.name], submission.started_ms

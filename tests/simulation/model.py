@@ -53,8 +53,13 @@ class AttemptModel:
     earlier_numbers: set = field(default_factory=set)  # Decided and open at its decision.
     may_cost_no_quota: bool = False
     is_quota_exempt: bool = False  # It is pooled, and the operator abandoned it.
+    abandoned_ms: float = inf  # When the operator first did, even if a rollback lost that entry.
     is_commit_sent: bool = False
     commit_sites: set = field(default_factory=set)  # They were sent a commit, conflicting or not.
+    # Their rollback lost a cheating coordinator's commit, of which its log had no decision.
+    concealed_sites: set = field(default_factory=set)
+    # By site and draw: the site refunded it and committed a later attempt, before a rollback.
+    overtaken_draws: set = field(default_factory=set)
     retired_sites: set = field(default_factory=set)  # They refused it for a retired snapshot.
 
     @property
@@ -112,7 +117,7 @@ class Model:
         self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
         self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
         self.restored_ids = set()  # Of the releases that it kept.
-        self.refused_ids = set()
+        self.refusal_times_ms = {}  # By release id: of the latest refusal that released its keys.
         self.has_undecided_charge = False  # Its payer is unknown. See `are_commits_recorded`.
         self.conflicted_numbers = set()
         self.superseded_numbers = set()
@@ -155,12 +160,39 @@ class Model:
         for attempt in self.attempts.values():
             attempt.is_quota_exempt = False
         for name, site in self.sites.items():
+            for draw in site.recorded_draws - draws[name]:
+                self._add_later_payers(name, draw)
+            self._record_overtaken_draws(name)
             site.recorded_draws, site.reported_ms = draws[name].copy(), inf
             if site.is_rolled_back:
                 site.record_double_rollback(self.backup_ms, self.rollback_ms)
 
+    def _add_later_payers(self, name, draw):
+        """A conflicting commit names no payer, so a repair takes that of a later commit."""
+        attempts = self.sites[name].decided_attempts[draw]
+        if attempts and attempts[0].call.attempt in self.conflicted_numbers:
+            attempts += [
+                item
+                for item in self.attempts.values()
+                if item.is_decided and name in item.commit_sites and draw in item.get_draws(name)
+            ]
+
+    def _record_overtaken_draws(self, name):
+        """The rollback can reopen a refunded attempt, but a repair keeps the later one's payer."""
+        for draw, attempts in self.sites[name].decided_attempts.items():
+            for index, attempt in enumerate(attempts):
+                is_refunded = attempt.outcomes.get(name) is False
+                is_overtaken = any(name in other.commit_times_ms for other in attempts[index + 1 :])
+                if is_refunded and is_overtaken and name not in attempt.published_sites:
+                    attempt.overtaken_draws.add((name, draw))
+
     def roll_back_site(self, name, backup_ms):
         self.sites[name].record_rollback(backup_ms)
+        for number in self.conflicted_numbers - self.decided_numbers:
+            attempt = self.attempts[number]
+            is_lost = name in attempt.commit_times_ms and self.may_have_lost_commit(name, attempt)
+            if is_lost and self.are_commits_recorded and not attempt.is_decided:
+                attempt.concealed_sites.add(name)
         if self.rollback_count:
             self.sites[name].record_double_rollback(self.backup_ms, self.rollback_ms)
 
@@ -209,9 +241,24 @@ class Model:
         require(attempt.is_unanimous(), f"P6: attempt {number} was decided without every yes")
         attempt.is_decided = True
         if number not in self.decided_numbers:
+            self._reorder_lost_decision(attempt)
             attempt.earlier_numbers |= self.decided_numbers - self.closed_numbers
         self.decided_numbers.add(number)
         self._record_payer(attempt, attempt.snapshots)
+
+    def _reorder_lost_decision(self, attempt):
+        """Put `attempt` after those that this log has decided, unless a site has its lost commit.
+
+        It stays before any later lost decision, which a site's restore can have kept.
+        """
+        if not all(self.may_have_lost_commit(name, attempt) for name in attempt.commit_times_ms):
+            return
+        for name in attempt.snapshots:
+            for draw in attempt.get_draws(name):
+                attempts, numbers = self.sites[name].decided_attempts[draw], self.decided_numbers
+                indexes = [i for i, other in enumerate(attempts) if other.call.attempt in numbers]
+                end = max(indexes, default=-1) + 1
+                attempts[:end] = sorted(attempts[:end], key=lambda other: other is attempt)
 
     def check_inherited_decision(self, number, predecessors):
         """Without logged votes, only a predecessor or a site's proof decides an attempt."""
@@ -233,6 +280,7 @@ class Model:
             if attempt := self.attempts.get(number):
                 has_successor = not attempt.mechanism and has_drop != set(roster.site_names)
                 require(not has_successor, f"P2: the per-site attempt {number} was abandoned")
+                attempt.abandoned_ms = min(attempt.abandoned_ms, self._scheduler.now_ms)
                 attempt.may_cost_no_quota |= bool(attempt.mechanism)
                 # A repair can have charged its commits before.
                 attempt.is_quota_exempt = bool(attempt.mechanism) and not self.rollback_count
@@ -312,6 +360,7 @@ class Model:
                 attempt.retired_sites.add(site)
         elif isinstance(reply, Committed):
             attempt.commit_times_ms.setdefault(site, self._scheduler.now_ms)
+            attempt.concealed_sites.discard(site)
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
         elif isinstance(reply, Aborted) and reply.is_in_doubt:
@@ -439,7 +488,10 @@ class Model:
 
     def check_recovery(self, release_id, stored_document):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
-        saved_attempts = [item for item in attempts if item.is_unanimous()]
+        # Conflicting calls can make each site commit another attempt of the release.
+        saved_attempts = [item for item in attempts if item.is_unanimous()] or [
+            item for item in attempts if item.call.attempt in self.conflicted_numbers
+        ]
         require(saved_attempts, "P1: a release was recovered that no attempt had saved")
         attempt = max(
             saved_attempts, key=lambda item: (len(item.published_sites), len(item.commit_sites))
@@ -594,6 +646,7 @@ class Model:
         attempt = self.attempts.get(number)
         commit_count = list(attempt.outcomes.values()).count(True) if attempt else 0
         is_unaware = self.sites[site].is_rolled_back and not self.sites[site].is_rollback_detected
+        is_unaware |= bool(attempt) and site in attempt.concealed_sites
         if commit_count == len(roster.site_names) and not is_unaware:
             # The audit checks these: a site that has forgotten a closed attempt reports no charge.
             self.sites[site].opened_draws |= draws

@@ -32,14 +32,15 @@ from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol import seal
 from stickystats.protocol.messages import Decision
 from stickystats.query.schema.model import decode_schema, encode_schema
-from stickystats.site.commit.drift import DriftConfirmation
 from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.store_copies import StoreCopies
+from stickystats.site.commit.sources.drift import DriftConfirmation
+from stickystats.site.commit.sources.store_copies import StoreCopies
 from stickystats.site.state import ledger as site_ledger
-from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import SiteState
+from stickystats.site.state.recovery.doubts import Doubts
+from stickystats.site.state.steward.administration import Administration
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
 from tests.simulation.fixtures import WARD_SCHEMAS
@@ -130,7 +131,7 @@ def withdraw_decided_requests(machine, only_new, continue_sweeps=epoch.continue_
     names = epoch.list_opening_datasets(machine)
     for request in list(machine.state.requests.values()):
         if request.dataset in names and request.is_decided:
-            machine.admission.withdraw_request(request, epoch.EPOCH_REFUSAL)
+            machine.admission.aborts.withdraw_request(request, epoch.EPOCH_REFUSAL)
     continue_sweeps(machine, only_new=only_new)
 
 
@@ -205,7 +206,7 @@ PLANTED_BUGS = {
     "lost_attempt_stays_reserved": PlantedBug(
         "coordinator_twice_pooled_drops",
         "P4: .*budget_exceeded",
-        Ledger,
+        Doubts,
         "start_epoch",
         lambda *arguments: None,
     ),
@@ -337,7 +338,7 @@ PLANTED_BUGS = {
         "protocol", "P3", groups, "compute_noisy_values", sample_noise_per_attempt
     ),
     "refund_skipped": PlantedBug(
-        "competition", "P[47]", Ledger, "_refund_draws", lambda self, dataset, draws: 0
+        "competition", "P[47]", Ledger, "refund_draws", lambda self, dataset, draws: 0
     ),
     "admission_applied_twice": PlantedBug(
         "duplicates", "P4", CoordinatorMachine, "_apply_submission", apply_submission_again

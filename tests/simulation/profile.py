@@ -1,6 +1,7 @@
 """Swarm testing: each seed draws its own topology, limits, workload and subset of the faults."""
 
 from dataclasses import dataclass, replace
+from random import Random
 
 from stickystats.consensus.settings import Settings
 
@@ -77,6 +78,13 @@ class Profile:
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
     upgrades_replicas: bool = False
     has_events: bool = False
+    cancellation_rate: float = 0
+    has_sessions: bool = False
+    has_library: bool = False  # Analysts save cohorts, and the operator sets the default margin.
+    repair_interval_ms: float = 0  # If set, each steward requests repairs at random times.
+    key_rate: float = 0.25  # The share of requests with an idempotency key.
+    key_count: int = 20  # Per analyst.
+    max_dropped_sites: int = 0  # The standing approval of each member of the first roster.
 
 
 def _draw_weighted_names(random, names):
@@ -200,6 +208,9 @@ _POOLED = {"unit": "rho", "pooled_rate": 0.6}
 # A preset overrides part of the drawn profile, to make one class of bugs frequent.
 PRESETS = {
     "swarm": {},
+    "cancellations": {"cancellation_rate": 0.4},
+    "sessions": {"has_sessions": True},
+    "restored_sessions": {"has_sessions": True, "rollback_targets": ("coordinator",)},
     "upgrades": {"upgrades_replicas": True},
     "disks": _CONSENSUS | {"fault_names": ("damage_disk", "partition_group", "crash_process")},
     "stale_leader": _CONSENSUS | {"fault_names": ("revive_stale_leader",)},
@@ -323,11 +334,44 @@ PRESETS = {
 }
 PRESETS["events"] = {"has_events": True}
 PRESETS["event_schemas"] = PRESETS["schemas"] | PRESETS["events"] | _POOLED | {"pooled_rate": 0.2}
+_OUTAGES = {
+    "max_dropped_sites": 1,
+    "site_replica_counts": (1, 1, 3),
+    "roster_changes": ("drop", "return", "drop", "drop", "return"),
+    "duration_ms": 5000,
+}
+PRESETS["outages"] = _OUTAGES | {"rollback_targets": ()}
+PRESETS["pooled_outages"] = _PROTOCOL | _POOLED | _OUTAGES | {"query_count": 3, "request_count": 40}
+PRESETS["outages_with_rollback"] = PRESETS["pooled_outages"] | {
+    "rollback_targets": ("coordinator",)
+}
+PRESETS["outages_with_restore"] = PRESETS["pooled_outages"] | {"rollback_targets": ("site",)}
 PRESETS["lost_votes"] = PRESETS["doubts"] | {
     "steward_action_names": ("toggle_drift",),
     "steward_interval_ms": 200,
     "forbids_smoker": False,
 }
+PRESETS["reboots_with_drops"] = PRESETS["pooled_drops"] | {
+    "fault_names": ("cut_group_power", "degrade_network"),
+    "fault_interval_ms": 200,
+}
+PRESETS["reboots_with_drops_and_rollback"] = PRESETS["reboots_with_drops"] | {
+    "rollback_targets": ("coordinator",),
+    "duration_ms": 3000,
+}
+PRESETS["keys"] = _PROTOCOL | {
+    "key_rate": 0.9,
+    "key_count": 6,
+    "query_count": 2,
+    "request_count": 40,
+    "steward_action_names": ("rotate_snapshot", "toggle_drift", "change_policy"),
+    "steward_interval_ms": 400,
+}
+PRESETS["keys_with_rollback"] = PRESETS["keys"] | {
+    "rollback_targets": ("coordinator",),
+    "roster_changes": ("drop",),
+}
+PRESETS["library"] = {"has_library": True}
 _ROLLBACK_PAIRS = {
     "coordinator_and_site": ("coordinator", "site"),
     "two_sites": ("site", "site"),
@@ -344,8 +388,43 @@ DOUBLE_ROLLBACK_PRESETS = {
     for suffix, workload in _ROLLBACK_WORKLOADS.items()
 }
 PRESETS |= DOUBLE_ROLLBACK_PRESETS
+_REPAIRS = _PROTOCOL | {
+    "site_replica_counts": (1, 1),
+    "fault_names": ("cut_group_power", "degrade_network"),
+    "fault_interval_ms": 700,
+    "duration_ms": 3000,
+    "repair_interval_ms": 100,
+}
+PRESETS["repairs_with_restore"] = _REPAIRS | {"rollback_targets": ("site", "site")}
+PRESETS["repairs_with_both_rollbacks"] = _REPAIRS | {"rollback_targets": ("coordinator", "site")}
+PRESETS["repairs_with_drops"] = (
+    _REPAIRS
+    | _POOLED
+    | {
+        "rollback_targets": ("site",),
+        "roster_changes": ("drop", "return"),
+    }
+)
 # The runner treats every attempt of these presets as one that was open at an upgrade.
 UNRECORDED_COMMIT_PRESETS = {
     f"unrecorded_{name}": PRESETS[name] for name in ("doubts", "dropped_doubts")
 }
 PRESETS |= UNRECORDED_COMMIT_PRESETS
+
+
+# Swarm seeds rarely combine two rollbacks, or one with a drop, so those presets have most weight.
+# The unit is seeds per 1,000.
+MIX_WEIGHTS = {
+    name: 10 if overrides.get("rollback_targets") else 2 for name, overrides in PRESETS.items()
+}
+MIX_WEIGHTS |= {
+    name: 30
+    for name in PRESETS
+    if name in DOUBLE_ROLLBACK_PRESETS or name.startswith(("outages_with", "reboots_with_drops"))
+}
+MIX_WEIGHTS["swarm"] += 1000 - sum(MIX_WEIGHTS.values())
+
+
+def select_mix_preset(seed):
+    """Draw by `MIX_WEIGHTS`, independently of the profile and the limits that `seed` selects."""
+    return Random(f"mix {seed}").choices(list(MIX_WEIGHTS), list(MIX_WEIGHTS.values()))[0]

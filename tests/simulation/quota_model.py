@@ -10,11 +10,13 @@ def list_possible_payers(name, site, draw):
     payers, attempts = set(), site.decided_attempts[draw]
     is_published = any(name in attempt.published_sites for attempt in attempts)
     for attempt in attempts:
+        is_final = draw not in site.unrecoverable_draws
+        is_final &= (name, draw) not in attempt.overtaken_draws
         if is_published or not attempt.is_quota_exempt:
             payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:
             payers.add(NO_PAYER)
-        elif name in attempt.published_sites and draw not in site.unrecoverable_draws:
+        elif name in attempt.published_sites and is_final:
             break
         # Every attempt that names this one as its payer has reserved the draw, in case it ends.
         charging = site.charging_attempts.get(draw)

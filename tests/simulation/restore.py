@@ -7,8 +7,8 @@ recorded answers. That suspends it without a thread.
 from types import SimpleNamespace
 
 from stickystats.protocol.messages import HistoryQuery
-from stickystats.site.server.audit_server import AuditServer, GetAuditHead, ReadAudit
-from stickystats.site.server.history_server import GetLocalState, HistoryServer, ReadHistory
+from stickystats.site.server.steward.audit_server import AuditServer, GetAuditHead, ReadAudit
+from stickystats.site.server.steward.history_server import GetLocalState, HistoryServer, ReadHistory
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
 from tests.simulation.scheduler import run_coroutine

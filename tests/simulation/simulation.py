@@ -13,11 +13,13 @@ from tests.simulation.faults import Faults
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SECOND_DATASET
 from tests.simulation.groups import CoordinatorGroup, SiteGroup
 from tests.simulation.hosts import Network
+from tests.simulation.library import start_authors
 from tests.simulation.membership import Operator
 from tests.simulation.model import Model
 from tests.simulation.profile import draw_profile
 from tests.simulation.replay import check_replay
 from tests.simulation.scheduler import Scheduler, require, wait_until
+from tests.simulation.sessions import start_users
 from tests.simulation.site_model import Setting, SiteModel
 from tests.support.policies import create_policy_command
 
@@ -52,6 +54,7 @@ class Simulation:
         self.models = {
             name: Model(self.scheduler, self.counters, profile.unit, quotas) for name in members
         }
+        self.cancellations = []  # Those that can have taken effect.
         self.call_bodies = {}  # By call id.
         self.attempt_datasets = {}  # By attempt number.
         replica_counts = [*profile.site_replica_counts, *random.choices([1, 1, 3], k=spare_count)]
@@ -81,6 +84,8 @@ class Simulation:
                     name, roster, profile.unit, total, self.schemas
                 )
                 genesis += (create_policy_command(dataset, policy),)
+                if profile.max_dropped_sites:
+                    genesis += (UpdatePolicy(dataset, max_dropped_sites=profile.max_dropped_sites),)
             self.models[dataset].sites[name] = SiteModel(
                 self.scheduler, profile.unit, total, policy
             )
@@ -89,9 +94,13 @@ class Simulation:
                 self.models[dataset].sites[name].pooled = Setting((0, set(members)))
         return SiteGroup(self, name, replica_count, genesis)
 
-    def start_work(self, generator, owner=None):
-        """Start a task that must finish once the faults have stopped and `owner` is not offline."""
-        self._work.append((generator.__name__, self.scheduler.start_task(generator), owner))
+    def start_work(self, generator, *owners):
+        """Start a task that must finish once the faults have stopped and no owner is offline."""
+        self._work.append((generator.__name__, self.scheduler.start_task(generator), owners))
+
+    def start_repair(self, generator, site):
+        """A requested repair waits 30 s for a dataset's offline member that seems connected."""
+        self.start_work(generator, site, *self._datasets)
 
     def run(self):
         """Return the coverage counters, or raise `Violation`."""
@@ -154,9 +163,15 @@ class Simulation:
                     self.start_work(steward.run_workload(), self.sites[name])
                 if needs_approvals or profile.rollback_targets:
                     scheduler.start_task(steward.maintain_site())
+                if profile.repair_interval_ms and name in dataset.members:
+                    self.start_repair(steward.request_repairs(), self.sites[name])
         if needs_approvals or profile.rollback_targets:
             scheduler.start_task(self._operator.maintain_network())
             self.start_work(self._operator.change_rosters())
+        if profile.has_sessions:
+            start_users(self)
+        if profile.has_library:
+            start_authors(self)
         if profile.upgrades_replicas:
             self.start_work(upgrades.upgrade_replicas(self))
         if profile.extends_schema:
@@ -179,7 +194,7 @@ class Simulation:
     def is_quiescent(self):
         """Return whether all is finished that does not need an offline site."""
         self._work = [item for item in self._work if not item[1].is_done]
-        if not all(owner and owner.is_offline for *_, owner in self._work):
+        if not all(any(item.is_offline for item in owners) for *_, owners in self._work):
             return False
         state, live_groups = self.get_coordinator_state(), self._get_live_groups()
         blocked_names = [dataset.name for dataset in self._datasets if dataset.is_offline]

@@ -83,13 +83,12 @@ class SiteModel:
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
         self.accounted_ms = -inf  # When the steward last accounted for lost time.
-        self.account_count = 0  # Since its latest rollback.
         self.reported_ms = -inf  # When a rolled-back coordinator had its current view again.
         self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
     def record_rollback(self, backup_ms):
         self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
-        self.is_rolled_back, self.restored_ms, self.account_count = True, inf, 0
+        self.is_rolled_back, self.restored_ms = True, inf
         for setting in self._list_settings():
             setting.record_rollback()
 

@@ -5,10 +5,14 @@ from math import inf
 from stickystats.protocol.messages import encode
 from stickystats.protocol.source_file import SourceState
 from stickystats.protocol.source_report import SourceReport
-from stickystats.site.commit.drift import DriftConfirmation
-from stickystats.site.commit.store_copies import UNREACHABLE_PEER_TIMEOUT_MS, StoreCopies, StoreKey
-from stickystats.site.server.drift import CHECK_TIMEOUT_S
-from stickystats.site.server.store_sync import SYNC_INTERVAL_S
+from stickystats.site.commit.sources.drift import DriftConfirmation
+from stickystats.site.commit.sources.store_copies import (
+    UNREACHABLE_PEER_TIMEOUT_MS,
+    StoreCopies,
+    StoreKey,
+)
+from stickystats.site.server.sources.source_routes import CHECK_TIMEOUT_S
+from stickystats.site.server.storage.store_sync import SYNC_INTERVAL_S
 from tests.simulation.fixtures import DATASET
 from tests.simulation.scheduler import require
 

@@ -13,11 +13,17 @@ from tests.simulation.fixtures import (
     SNAPSHOT_SUFFIXES,
     create_join_commands,
     create_publish_command,
+    create_roster,
 )
-from tests.simulation.lost_time import count_permitted_accounts, has_unaccounted_time
+from tests.simulation.lost_time import (
+    count_accounts,
+    count_permitted_accounts,
+    has_unaccounted_time,
+)
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
 from tests.simulation.site_model import Change
+from tests.simulation.standing_approvals import check_pinned_rosters, has_standing_approval
 from tests.support.policies import create_policy_command
 
 POLL_INTERVAL_MS = 50
@@ -30,6 +36,7 @@ class Steward:
         self._dataset = dataset.name
         self._model = dataset.model.sites[group.name]
         self._approved_sites = set(dataset.members)
+        self._approved_rosters = [create_roster(dataset.members, dataset=dataset.name)]
         self._snapshot_count = 0
         self._event_number = 0
 
@@ -205,6 +212,10 @@ class Steward:
                 total = self._model.total.changes[0].value
                 return create_join_commands(name, roster, offer.unit, total, self._world.schemas)
             if get_roster_id(roster) not in dataset.roster_versions:
+                if has_standing_approval(leader.application.machine, roster):
+                    return None
+                if roster in offer.rosters[2:]:
+                    return [commands.PinTransitionalRoster(self._dataset, roster)]
                 return [commands.PinRoster(self._dataset, roster)]
         if offer and len(offer.schemas) > len(dataset.schemas):
             return [commands.ApproveSchemas(self._dataset, offer.schemas)]
@@ -219,12 +230,14 @@ class Steward:
                 self._model.is_rollback_detected = True
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
-                    self._world.start_work(self.repair_coordinator(), self._group)
+                    self._world.start_repair(self.repair_coordinator(), self._group)
                 continue
             if self._has_unaccounted_time():
                 yield from self._account_for_lost_time()
+            self._check_pinned_rosters()
             for command in self._get_pending_commands() or ():
                 if roster := getattr(command, "roster", None):
+                    self._approved_rosters.append(roster)
                     self._approved_sites.update(roster.site_names)
                 if isinstance(command, commands.PublishSnapshot):
                     change = Change(command.snapshot, self._scheduler.now_ms)
@@ -233,6 +246,11 @@ class Steward:
                 if isinstance(command, commands.CreateDataset) and self._world.profile.pooled_rate:
                     self._world.start_work(self.change_max_colluding(), self._group)
 
+    def _check_pinned_rosters(self):
+        if self._world.profile.max_dropped_sites and (dataset := self._get_site_dataset()):
+            machine = self._group.get_leader().application.machine
+            check_pinned_rosters(self._world, machine, dataset, self._approved_rosters)
+
     def _has_unaccounted_time(self):
         is_shown = (dataset := self._get_site_dataset()) and dataset.has_unaccounted_time
         # A new leader may have yet to apply this steward's account.
@@ -240,13 +258,19 @@ class Steward:
 
     def _account_for_lost_time(self):
         group, model = self._group, self._model
-        has_cause = model.account_count < count_permitted_accounts(group)
+        has_cause = count_accounts(group, self._dataset) < count_permitted_accounts(group)
         require(has_cause, f"P7: {group.name} asks for an account without cause")
         model.accounted_ms = inf
         command = commands.AccountForLostTime(self._dataset, model.unit, "0")
-        if (yield from self.apply_command(command)) is True:  # A pending restore refuses it.
-            model.account_count += 1
+        yield from self.apply_command(command)  # A pending restore refuses it.
         model.accounted_ms = self._scheduler.now_ms
+
+    def request_repairs(self):
+        """Such a repair runs beside open attempts, which an epoch's repair rarely does."""
+        while self._world.is_faulty:
+            yield self._random.expovariate(1 / self._world.profile.repair_interval_ms)
+            yield from self.repair_coordinator()
+            self._world.counters["repair requested"] += 1
 
     def repair_coordinator(self):
         return Restore(self._world, self).recover_history()

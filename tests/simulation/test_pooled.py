@@ -14,7 +14,7 @@ from stickystats.protocol.roster import get_roster_id
 from stickystats.query.identity import get_network_snapshot_id, get_statistic_id
 from stickystats.query.statistics.pooled import PooledMechanism
 from stickystats.site.state import commands
-from stickystats.site.state.policy_update import restore_policy
+from stickystats.site.state.steward.policy_update import restore_policy
 from tests.simulation import fixtures
 from tests.simulation.attacks import decrypt_reply
 from tests.simulation.attempt_calls import Commit

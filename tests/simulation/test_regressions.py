@@ -133,8 +133,8 @@ def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     coordinator.answer_call("site-c", request.attempt, messages.Votes({}))
     coordinator.exchange_messages(0, "site-c")
     driver = coordinator.application.driver
-    assert not driver.may_be_committed(request, "site-a")
-    assert driver.may_be_committed(request, "site-c")
+    assert not driver.progress.may_be_committed(request, "site-a")
+    assert driver.progress.may_be_committed(request, "site-c")
 
 
 def test_request_whose_attempt_number_a_site_has_closed_is_published_by_a_retry():

@@ -17,6 +17,7 @@ from stickystats.site.commit import replies
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state import commands
 from stickystats.site.state.ledger import Ledger
+from stickystats.site.state.recovery.restore import Restoration
 from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
 from tests.simulation.direct import create_prepare
@@ -291,5 +292,34 @@ def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
     run_passing_seeds([40027974])
 
 
+def test_decision_that_both_sides_lost_does_not_select_the_payer():
+    run_passing_seeds([6500195, 7102517], "coordinator_and_site")
+
+
+def test_site_asks_again_for_an_account_that_its_rollback_lost():
+    run_passing_seeds([7000397], "coordinator_and_site_drops")
+
+
+def test_second_account_for_one_rollback_is_detected(monkeypatch):
+    def check_and_ask_again(self, entry, check_coordinator=Restoration.check_coordinator):
+        check_coordinator(self, entry)
+        for dataset in self._state.datasets.values():
+            dataset.has_unaccounted_time |= self._state.has_lost_time
+
+    monkeypatch.setattr(Restoration, "check_coordinator", check_and_ask_again)
+    failures = (
+        item for seed in range(150) for item in run_seeds([seed], "coordinator_and_site")[1]
+    )
+    assert any("asks for an account without cause" in failure.message for failure in failures)
+
+
 def test_two_replicas_do_not_depose_each_other_in_every_term():
     run_passing_seeds([40078185])
+
+
+def test_repair_assembles_a_release_that_each_site_committed_under_another_attempt():
+    run_passing_seeds([7401882], "coordinator_twice")
+
+
+def test_later_commit_names_the_payer_of_a_draw_that_a_conflicting_commit_charged():
+    run_passing_seeds([7407227], "coordinator_and_site_drops")

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from stickystats.coordinator.commit import driver
+from stickystats.coordinator.commit import driver, replica_replies
 from stickystats.coordinator.commit.assembly import assignment as assembly
 from stickystats.coordinator.commit.assembly import collection
 from stickystats.coordinator.commit.driver import RETRY_DELAY_MS
@@ -69,6 +69,55 @@ def test_closer_sites_get_fewer_copies(monkeypatch, round_trip_ms, copy_count):
     world = WanSimulation()
     world.time_releases()
     assert {world.counts[name, Prepare] for name in world.sites} == {copy_count}
+
+
+def list_copy_counts(world, release_count):
+    """Return the first site's copies of each call, for so many consecutive releases."""
+    name, counts = next(iter(world.sites)), []
+    for _ in range(release_count):
+        assert world.time_releases()[0] < HEALTHY_WAIT_MS
+        world.run_for(ROUND_TRIP_MS)
+        counts += world.counts[name, Prepare], world.counts[name, Commit]
+    return counts
+
+
+@pytest.fixture
+def prompt_world(world, monkeypatch):
+    monkeypatch.setattr(replica_replies, "LATE_REPLY_CALL_COUNT", 6)
+    assert list_copy_counts(world, 3) == [3, 3, 3, 3, 2, 2]
+    return world
+
+
+@pytest.mark.parametrize("lost_type", ROUND_TYPES)
+def test_prompt_site_keeps_two_copies_after_one_has_failed(prompt_world, lost_type):
+    lost = lose_first_message(prompt_world, lost_type)
+    assert list_copy_counts(prompt_world, 4) == [2] * 8 and lost
+
+
+def test_late_reply_restores_the_third_copy_for_some_calls(prompt_world):
+    world, site = prompt_world, next(iter(prompt_world.sites.values()))
+
+    def delay_first_vote(sender, recipient, payload):
+        if sender.group is site and type(world._decode_content(sender, payload)) is Votes:
+            world.network.send = send_message
+            return world.scheduler.schedule(ROUND_TRIP_MS, send_message, sender, recipient, payload)
+        return send_message(sender, recipient, payload)
+
+    send_message = world.network.send
+    world.network.send = lambda sender, recipient, payload: (
+        send_message if sender.group is recipient.group else delay_first_vote
+    )(sender, recipient, payload)
+    counts = list_copy_counts(world, 5)
+    assert counts[:2] == [2, 2] == counts[-2:] and counts.count(3) in (5, 6)
+
+
+def test_silent_follower_restores_the_third_copy(prompt_world):
+    site = next(iter(prompt_world.sites.values()))
+    follower = next(node for node in site.nodes if node is not site.get_leader())
+    prompt_world.is_lost = lambda sender, recipient, content: (
+        sender is follower and type(content) in ROUND_TYPES
+    )
+    assert list_copy_counts(prompt_world, 7)[5:] == [3] * 9
 
 
 @pytest.mark.parametrize("lost_type", ROUND_TYPES)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stickystats.protocol.messages import encode
 from stickystats.runtime.records.record_blocks import decode_row, encode_block
-from stickystats.site.server.audit_server import PAGE_EVENT_COUNT, AuditHead, ReadAudit
+from stickystats.site.server.steward.audit_server import PAGE_EVENT_COUNT, AuditHead, ReadAudit
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AUDIT_PREFIX, AuditEvent, get_chain_hash
 from stickystats.steward.audit_check import Anchor, InvalidChain, parse_anchor, verify_chain
@@ -138,7 +138,8 @@ def test_long_history_is_paged_and_a_tampered_replica_is_named(network):
         for index in range(2 * PAGE_EVENT_COUNT):
             client.submit_command(commands.SetBudget("people", "epsilon", str(1000 + index)))
         assert len(client.call_leader(ReadAudit(0))) == PAGE_EVENT_COUNT
-    ages.request_new_counts(network)
+    # The cost of `create_new_count` grows with a worker's earlier tests, beyond this budget.
+    ages.get_counts(network.request_release([{"kind": "count", "epsilon": "100"}]))
     records = read_audit(network)
     assert [record["sequence"] for record in records[:-1]] == list(range(1, len(records)))
     assert len(records) == 2 * PAGE_EVENT_COUNT + 4

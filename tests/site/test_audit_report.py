@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from stickystats.protocol.messages import encode
-from stickystats.site.server.audit_server import AuditHead, GetAuditHead
+from stickystats.site.server.steward.audit_server import AuditHead, GetAuditHead
 from stickystats.site.state.audit import AuditEvent
 from stickystats.steward.audit_report import AuditFilter, read_last_records, read_records
 

@@ -4,8 +4,8 @@ import asyncio
 import threading
 
 from stickystats.runtime.files import write_private_file
-from stickystats.site.server import builds
 from stickystats.site.server.methods import Build, RecordBuild
+from stickystats.site.server.storage import builds
 
 
 def test_deletion_does_not_overtake_a_slow_write(tmp_path, monkeypatch):

@@ -10,7 +10,7 @@ import pytest
 
 from stickystats.query.errors import TooLarge
 from stickystats.runtime.pool import WorkerError, WorkerPool
-from stickystats.site.commit.checks import (
+from stickystats.site.commit.votes.checks import (
     MAX_INLINE_CHECKS_PER_FLUSH,
     CheckRunner,
     ValidationPostponed,

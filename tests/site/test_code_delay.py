@@ -1,16 +1,15 @@
 """A scan that reads codes ends with a random delay, which depends on public figures alone."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan import snapshot
 from tests.simulation.fixtures import DATASET
 from tests.site.test_workers import Site
+from tests.support.delays import record_delays
 from tests.support.loading import create_schema, write_parquet
 from tests.support.stores import build_store
 
@@ -19,11 +18,9 @@ SCHEMA = create_schema('type = "codes", pattern = ".+"')
 
 @pytest.fixture
 def delays_s(monkeypatch):
-    """The arguments of each `sleep`, when each random delay is replaced by its mean."""
-    delays_s = []
-    monkeypatch.setattr(snapshot, "time", SimpleNamespace(sleep=delays_s.append))
-    monkeypatch.setattr(snapshot._random, "gammavariate", lambda shape, scale: shape * scale)
-    return delays_s
+    """Each random delay is replaced by the time that it hides."""
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda patient_time_s: patient_time_s)
+    return record_delays(monkeypatch)
 
 
 class CodesSite(Site):
@@ -38,7 +35,7 @@ class CodesSite(Site):
 
 @pytest.mark.parametrize(
     ("max_row_codes", "limits_row_codes", "expected_s"),
-    [(2000, True, 0.010), (100_000, True, 0.108), (2000, False, 0.108)],
+    [(2000, True, 61.7e-6), (100_000, True, 733e-6), (2000, False, 733e-6)],
 )
 def test_delay_follows_the_limit_and_not_the_matches(
     tmp_path, delays_s, max_row_codes, limits_row_codes, expected_s
@@ -62,6 +59,6 @@ def test_batch_has_one_delay_per_snapshot(tmp_path, delays_s):
 
 def test_delay_varies_and_is_rarely_near_zero():
     """With an exponential delay, the fastest of N scans would resolve 1 / N of the mean."""
-    delays_ms = 1000 * np.array([snapshot.sample_code_delay_s(2000) for _ in range(20_000)])
-    assert (delays_ms.mean(), delays_ms.std()) == pytest.approx((10, 5), rel=0.1)
-    assert np.count_nonzero(delays_ms < 0.1) < 5
+    delays_ms = 1000 * np.array([snapshot.sample_delay_s(61.7e-6) for _ in range(20_000)])
+    assert (delays_ms.mean(), delays_ms.std()) == pytest.approx((11.2, 4.04), rel=0.05)
+    assert np.count_nonzero(delays_ms < 0.1) < 5 and delays_ms.max() < 22.4

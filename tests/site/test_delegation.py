@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from stickystats.cluster.monitoring.metrics import format_metrics
 from stickystats.query.limits import MAX_STATISTICS
-from stickystats.site.commit import delegation
+from stickystats.site.commit.votes import delegation
 from stickystats.site.state.commands import SetBudget, UpdatePolicy
 from tests.simulation.attempt_calls import Commit, Vote, join_calls
 from tests.simulation.direct import HonestSite, create_prepare

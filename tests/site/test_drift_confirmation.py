@@ -7,7 +7,7 @@ import pytest
 
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
-from stickystats.site.commit.drift import DriftConfirmation
+from stickystats.site.commit.sources.drift import DriftConfirmation
 from stickystats.site.state.drift import record_source_check
 from stickystats.site.state.model import Dataset, SiteState
 

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.steward import operations as steward
 from stickystats.steward.builds import create_build_directory

@@ -75,12 +75,14 @@ class RandomHistory:
                 self.restart_ledger()
             case 10:
                 definition = self._choose_definitions()[0]
-                ledger.restore_charge("patients", DRAW_IDS[definition], "s1", COSTS[definition])
+                ledger.doubts.restore_charge(
+                    "patients", DRAW_IDS[definition], "s1", COSTS[definition]
+                )
             case 11:
                 definitions = self._choose_definitions()
                 charges = tuple(commands.RestoredCharge(item, COSTS[item]) for item in definitions)
                 attempt = commands.RestoreCharges("patients", "s1", charges)
-                ledger.restore_open_attempts({number: attempt})
+                ledger.doubts.restore_open_attempts({number: attempt})
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
         encoded = msgspec.json.encode(get_ledger_fields(self.dataset))
@@ -88,6 +90,7 @@ class RandomHistory:
             b',"restricted_ids":[]',
             b',"is_unpublished":false',
             b',"commit_sequence":0',
+            b',"vote_sequence":0',
         ):
             encoded = encoded.replace(added_field, b"")
         # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.

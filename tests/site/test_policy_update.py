@@ -51,6 +51,8 @@ def test_concurrent_changes_all_apply_and_each_limit_is_enforced(network):
         "requires_purpose": False,
         "pooled_max_colluding": None,
         "pooled_roster_id": None,
+        "max_dropped_sites": 0,
+        "approved_roster_id": None,
         "period_spending": "100",
     }
     assert_policy_refuses(request_count(network, "101"), "paused")
@@ -121,7 +123,9 @@ def test_site_checks_the_requester_itself_if_the_coordinator_does_not():
     dataset = Dataset(b"", (), "rho", 1, policy=policy)
 
     def get_refusal(analyst, purpose):
-        return check_policy(dataset, PrepareAttempt(0, "", 1, 0, b"", analyst, purpose, ()), 0, 0)
+        return check_policy(
+            dataset, PrepareAttempt(0, "", 1, 0, b"", analyst, purpose, ()), 0, 0, 2
+        )
 
     assert "blocked analyst ana" in get_refusal("ana", "study").detail
     assert "requires a purpose" in get_refusal("bo", "").detail

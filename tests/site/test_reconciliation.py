@@ -9,7 +9,7 @@ from stickystats.protocol.messages import (
     HistoryPage,
     Policy,
 )
-from stickystats.site.server.history_server import GetLocalState, LocalState
+from stickystats.site.server.steward.history_server import GetLocalState, LocalState
 from stickystats.steward.reconciliation import compare_ledgers
 
 DEFINITION = b'{"kind":"count","epsilon":"0.1","version":1}'

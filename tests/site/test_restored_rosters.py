@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from stickystats.protocol.messages import DatasetOffer
-from stickystats.site.server.key_replacement import KeyReplacement
+from stickystats.site.server.steward.key_replacement import KeyReplacement
 from stickystats.site.state.commands import RestoreReleases
 from stickystats.steward.restore import RestorePlan
 from tests.simulation.direct import ROSTER

@@ -7,14 +7,15 @@ from unittest.mock import Mock
 
 import uvloop
 
-from stickystats.site.server.scheduler import Scheduler
+from stickystats.site.server.scheduler import Lane, Scheduler
 
 
 def create_scheduler():
     def run_batch(tasks):
         return [function() for function, _ in tasks]
 
-    return Scheduler(1, 1, run_batch, lambda task, result: task[1].set_result(result))
+    lanes = [Lane(1, max_batch_size=64, is_heavy=False), Lane(1)]
+    return Scheduler(lanes, run_batch, lambda task, result: task[1].set_result(result))
 
 
 def submit_function(scheduler, function, analyst, is_heavy):

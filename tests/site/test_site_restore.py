@@ -14,13 +14,13 @@ from stickystats.coordinator.state.model import Request
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Policy, encode
 from stickystats.protocol.state_format import encode_state
-from stickystats.site.commit.store_copies import list_store_keys
-from stickystats.site.server.audit_server import GetAuditHead
-from stickystats.site.server.restore_problems import list_restore_problems
+from stickystats.site.commit.sources.store_copies import list_store_keys
+from stickystats.site.server.steward.audit_server import GetAuditHead
+from stickystats.site.server.steward.restore_problems import list_restore_problems
 from stickystats.site.state import commands
 from stickystats.site.state.model import MILLISECONDS_PER_DAY, SiteState
-from stickystats.site.state.policy_update import merge_policies
 from stickystats.site.state.spending import get_period_spending
+from stickystats.site.state.steward.policy_update import merge_policies
 from stickystats.steward.audit_check import verify_chain
 from stickystats.steward.audit_report import describe_record, merge_events
 from tests.simulation.attempt_calls import Abort, Commit

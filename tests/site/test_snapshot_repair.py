@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server.methods import CanServeStore, ListStoreFiles
 from stickystats.steward.operations import _has_intact_store
 

@@ -14,12 +14,14 @@ from stickystats.protocol.messages import encode
 from stickystats.protocol.source_file import SourceFile
 from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcUnavailable
-from stickystats.site.commit.store_copies import StoreCopies, StoreKey
-from stickystats.site.server import methods, source_checks, store_sync
-from stickystats.site.server.source_checks import SourceChecks
-from stickystats.site.server.stores import StoreDirectory
-from stickystats.site.server.transfer import fetch_store, upload_to_majority
-from stickystats.site.server.uploads import UploadReceiver
+from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
+from stickystats.site.server import methods
+from stickystats.site.server.sources import source_checks
+from stickystats.site.server.sources.source_checks import SourceChecks
+from stickystats.site.server.storage import store_sync
+from stickystats.site.server.storage.stores import StoreDirectory
+from stickystats.site.server.storage.transfer import fetch_store, upload_to_majority
+from stickystats.site.server.storage.uploads import UploadReceiver
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
 from tests.support.ages import SCHEMA_TEXT, write_rows
 from tests.support.network import wait_until
@@ -93,7 +95,7 @@ def test_verification_that_outlasts_a_call_answers_the_next_one(replica, monkeyp
     async def list_twice(sync):
         request = methods.ListStoreFiles(KEY, True)
         with monkeypatch.context() as patch:
-            patch.setattr(store_sync, "LIST_TIMEOUT_S", 0)
+            patch.setattr(methods, "LIST_TIMEOUT_S", 0)
             assert await sync._list_store_files(request) == "verifying"
         is_hashed.set()
         assert await sync._list_store_files(request) == {"rows.bin": 1}

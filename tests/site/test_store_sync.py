@@ -8,7 +8,7 @@ import pytest
 
 from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.erasure import UNBOUND_STORE_TIMEOUT_S
+from stickystats.site.server.storage.erasure import UNBOUND_STORE_TIMEOUT_S
 from stickystats.steward.client import StewardClient
 from stickystats.store.manifest import DamagedStore
 from tests.support.ages import (

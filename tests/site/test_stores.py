@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from stickystats.consensus.errors import UnsupportedFormat
 from stickystats.query.schema.model import parse_schema
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server import stores as stores_module
-from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server.storage import stores as stores_module
+from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable
 from stickystats.store import source_files
 from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.options import LoadError

@@ -7,7 +7,7 @@ import pytest
 from stickystats.ingest.load import load_snapshot
 from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.site.state import commands
 from stickystats.steward.client import StewardClient

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from stickystats.protocol.messages import DatasetOffer
 from stickystats.protocol.roster import get_roster_id
 from stickystats.site.state.commands import UpdatePolicy
-from stickystats.site.state.policy_update import select_pooled_roster, update_policy
+from stickystats.site.state.steward.policy_update import select_pooled_roster, update_policy
 from tests.simulation.direct import ROSTER, SITE_NAMES
 from tests.simulation.fixtures import DATASET
 from tests.simulation.test_cheating_coordinator import get_refusal

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from stickystats.query.errors import InvalidRequest
 from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server.stores import StoreDirectory
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server.storage.stores import StoreDirectory
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import PrepareAttempt
 from tests.simulation.fixtures import DATASET, SCHEMA, SCHEMAS

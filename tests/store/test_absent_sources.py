@@ -6,7 +6,7 @@ import zipfile
 import pytest
 
 from stickystats.protocol.source_file import SourceState
-from stickystats.site.commit.source_holders import merge_report
+from stickystats.site.commit.sources.source_holders import merge_report
 from stickystats.store.source_files import SourceMonitor, describe_sources
 from tests.support.loading import write_csv
 from tests.support.mounts import format_mount, replace_mount_table

@@ -1,16 +1,9 @@
 """The kernel's work on neighbouring stores, counted by an instrumented build of its sources."""
 
-import ctypes
 import fnmatch
-import importlib.util
 import json
 import re
-import shutil
-import subprocess
-import sysconfig
 from itertools import product
-from pathlib import Path
-from typing import NamedTuple
 from unittest import mock
 
 import numpy as np
@@ -22,6 +15,7 @@ from stickystats.ingest.table import get_partitions
 from stickystats.query.schema.model import parse_schema
 from stickystats.store.build import indexing, ordering
 from stickystats.store.scan import _scan, planner, snapshot, splitting
+from tests.support.counted_work import WorkCounter
 from tests.support.loading import create_schema, create_statistics, write_parquet
 from tests.support.stores import build_store
 
@@ -37,46 +31,17 @@ TARGETS = {
     "unique codes": probes.TARGET,
     "extreme values": probes.TARGET | EXTREME_VALUES | {"codes": ["T"]},
 }
-PROBES = probes.create_probes()
+PROBES = {name: probe for name, probe in probes.create_probes().items() if not probe.has_events}
 SHIFTS = range(0, 256 * _scan.LINE_BYTES, 8)  # 256 search trees, with 8 offsets in a line each.
-
-
-class Work(NamedTuple):
-    basic_block_count: int
-    path_hash: int  # Of the sequence of basic blocks.
-    address_hash: int  # Of the sequence of addresses that were read from the store.
-    cache_line_count: int
 
 
 @pytest.fixture(scope="module")
 def count_work(tmp_path_factory):
-    if not shutil.which("gcc"):
-        pytest.skip("the instrumentation needs GCC")
-    directory = tmp_path_factory.mktemp("kernel")
-    library_path, counter_path = directory / "_scan.so", directory / "counter.o"
-    compiler = ["gcc", "-O1", "-fPIC", f"-I{sysconfig.get_path('include')}"]
-    counter_source = Path(__file__).with_name("work_counter.c")
-    subprocess.run([*compiler, "-c", counter_source, "-o", counter_path], check=True)
-    options = [
-        "-shared",
-        "-Wl,-Bsymbolic",
-        "-fsanitize-coverage=trace-pc",
-        "-fsanitize=kernel-address",
-        "-D__builtin_prefetch(x,...)=({void record_line(size_t); record_line((size_t)(x));})",
-    ]
-    sources = Path(snapshot.__file__).with_name("native").glob("*.c")
-    subprocess.run([*compiler, *options, *sources, counter_path, "-o", library_path], check=True)
-    specification = importlib.util.spec_from_file_location("_scan", library_path)
-    module = importlib.util.module_from_spec(specification)
-    counters = (ctypes.c_uint64 * 5).in_dll(ctypes.CDLL(library_path), "counters")
-    is_line_read = np.ctypeslib.as_array(
-        (ctypes.c_uint8 * 65_536).in_dll(ctypes.CDLL(library_path), "is_line_read")
-    )
+    counter = WorkCounter(_scan, snapshot, tmp_path_factory.mktemp("kernel"))
 
     def scan_rows(kernel_name, mapping, *operands):
-        counters[:] = 0, 0, 0, np.frombuffer(mapping, np.uint8).ctypes.data, len(mapping)
-        is_line_read[:] = 0
-        return module.scan_rows(kernel_name, mapping, *operands)
+        counter.reset_work(mapping)
+        return counter.module.scan_rows(kernel_name, mapping, *operands)
 
     def count_work(store, statistics, kernel_name="baseline", window_offset=1000, shift=0):
         with (
@@ -87,7 +52,7 @@ def count_work(tmp_path_factory):
             mock.patch.object(snapshot, "sample_shift", lambda: shift),
         ):
             store.evaluate(statistics)
-        return Work(*counters[:3], np.count_nonzero(is_line_read))
+        return counter.get_work()
 
     return count_work
 

@@ -165,6 +165,19 @@ def compile_requests(store):
     return Planner(schema, read_store_layout(store)).compile_program([statistics])
 
 
+@pytest.mark.parametrize("max_part_count", [3, 10_000])
+def test_cached_parts_give_the_program_of_a_new_planner(site, max_part_count, monkeypatch):
+    monkeypatch.setattr("stickystats.store.scan.planner.MAX_CACHED_PART_COUNT", max_part_count)
+    schema, layout = site[0].manifest.schema, read_store_layout(site[0])
+    planner = Planner(schema, layout)
+    for fields in list_requests():
+        releases = [[strategies.canonicalize_statistic(fields, schema)]]
+        expected = Planner(schema, layout).compile_program(releases)
+        assert planner.compile_program(releases) == expected
+    assert 0 < len(planner._selections) <= max_part_count
+    assert 0 < len(planner._aggregations) <= max_part_count
+
+
 def get_sizes(store):
     return read_store_layout(store).zones_offset, count_chunks(store.manifest.row_count)
 

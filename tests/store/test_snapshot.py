@@ -2,7 +2,6 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +15,7 @@ from stickystats.store import source_files
 from stickystats.store.manifest import DamagedStore, StoreMonitor, UnsupportedStore
 from stickystats.store.scan import _scan, snapshot
 from stickystats.store.scan.snapshot import open_store
+from tests.support.delays import record_delays
 from tests.support.loading import (
     CLEAN_CSV,
     SCHEMA,
@@ -174,15 +174,14 @@ def test_batch_equals_separate_evaluations(site):
 
 
 def test_only_a_costly_scan_ends_with_a_random_delay(site, monkeypatch):
-    monkeypatch.setattr(snapshot, "time", clock := mock.Mock())
+    delays_s = record_delays(monkeypatch)
     by = [{"column": "zip3", "edges": list(range(300))}]
     means = [{"kind": "mean", "column": "age", "upper": 99 - x, "by": by} for x in range(20)]
     evaluate_statistics(site[0], *means[:2])
-    assert not clock.sleep.called
+    assert not delays_s
     for _ in range(20):
         evaluate_statistics(site[0], *means)
-    delays_s = {call.args[0] for call in clock.sleep.call_args_list}
-    assert len(delays_s) == 20 and 0.2e-3 < sum(delays_s) / 20 < 5e-3
+    assert len(set(delays_s)) == 20 and 0.2e-3 < sum(delays_s) / 20 < 5e-3
 
 
 def test_zero_rows_give_zeros(tmp_path):

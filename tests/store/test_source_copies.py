@@ -5,7 +5,7 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from stickystats.site.commit.source_holders import SourceHolders
+from stickystats.site.commit.sources.source_holders import SourceHolders
 from stickystats.site.state.model import Dataset
 from stickystats.store import mounts
 from stickystats.store.source_files import SourceMonitor, describe_sources

@@ -78,3 +78,13 @@ def create_assembly_job(statistics, site_values, packed_size_bytes=0):
     return AssemblyJob(
         release_id, roster, network_snapshot_id, snapshots, as_of, definitions, signed_values
     )
+
+
+def remove_site_values(document):
+    """Turn a decoded document into its totals view."""
+    document.pop("masked", None)
+    for site in document["sites"]:
+        del site["signature"]
+    for result in document["statistics"]:
+        result.pop("sites", None)
+    return document

@@ -1,4 +1,4 @@
-"""Extracts the `sh` code blocks of a page under docs/, and runs them with bash.
+"""Extracts the `sh` code blocks of pages under docs/, and runs them with bash.
 
     guide = Guide("steward.md")
     output = guide.run_section("Approve an offer", hospital_directory, block=0)
@@ -36,8 +36,9 @@ def extract_blocks(markdown):
 
 
 class Guide:
-    def __init__(self, file_name):
-        self.blocks = extract_blocks((DOCS_DIRECTORY / file_name).read_text())
+    def __init__(self, *file_names):
+        pages = [(DOCS_DIRECTORY / file_name).read_text() for file_name in file_names]
+        self.blocks = extract_blocks("\n".join(pages))
         self._executed = set()
 
     def run_section(self, heading, directory, block=None, check=True, **variables):

@@ -8,8 +8,8 @@ call `lose_power`, `corrupt_log`, `corrupt_database`, or `restore` with a `copy_
 import errno
 from dataclasses import dataclass, field, replace
 
-from stickystats.consensus.disk import Disk, get_first_revision
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.storage.disk import Disk, get_first_revision
 
 
 class SimulatedCrash(BaseException):

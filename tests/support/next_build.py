@@ -49,7 +49,7 @@ _EDITS = [
     ("query/statistics/model.py", "Kind = Literal[", '@"tally", '),
     ("query/statistics/model.py", "_VALUES_PER_CELL = {", '@"tally": 1, '),
     (
-        "protocol/messages.py",
+        "protocol/messages/__init__.py",
         "CoordinatorMessage = ",
         "class Greeting(Message, frozen=True, tag=127): ...\n@Greeting | ",
     ),

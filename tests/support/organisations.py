@@ -43,8 +43,10 @@ def list_approvals(site_directory):
         return client.list_approvals()
 
 
-def approve_all(site_directory, budget=None):
+def approve_all(site_directory, budget=None, skips_optional=False):
     for approval in list_approvals(site_directory):
+        if approval.is_optional and skips_optional:
+            continue
         total = parse_cost(budget) if approval.kind == "dataset" else None
         steward.approve_offer(site_directory, approval.digest, total)
 
@@ -55,6 +57,7 @@ class _TunnelHandler(socketserver.StreamRequestHandler):
         target = self.rfile.readline().split()[1].decode()
         headers = list(iter(lambda: self.rfile.readline().strip(), b""))
         if b"Proxy-Authorization: Basic " + base64.b64encode(b"user:secret") not in headers:
+            proxy.refused_targets.append(target)
             self.wfile.write(b"HTTP/1.1 407 Proxy Authentication Required\r\n\r\n")
         elif target not in proxy.allowed_targets:
             self.wfile.write(b"HTTP/1.1 403 Forbidden\r\n\r\n")
@@ -77,7 +80,7 @@ def start_proxy(allowed_targets):
     """Yield a proxy on loopback that tunnels to `allowed_targets` only, with `url`."""
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), _TunnelHandler) as proxy:
         proxy.allowed_targets, proxy.tunnel_targets = set(allowed_targets), []
-        proxy.is_closed = False
+        proxy.is_closed, proxy.refused_targets = False, []
         proxy.url = f"http://user:secret@127.0.0.1:{proxy.server_address[1]}"
         thread = threading.Thread(target=proxy.serve_forever, args=(0.05,))
         thread.start()

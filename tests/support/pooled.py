@@ -24,15 +24,18 @@ def get_requested_definition(definition):
 
 
 def set_max_colluding(site_directory, dataset, max_colluding):
+    update_roster_setting(site_directory, UpdatePolicy(dataset, pooled_max_colluding=max_colluding))
+
+
+def update_roster_setting(site_directory, command):
     with StewardClient(site_directory) as client:
-        command = UpdatePolicy(dataset, pooled_max_colluding=max_colluding)
         try:
             number = client.submit_command(command)
         except RpcError as error:
             if "--confirm-roster" not in str(error):
                 raise
             # The coordinator of these tests is honest, so the restored roster is genuine.
-            rosters = client.call_leader(GetDataset(dataset)).rosters
+            rosters = client.call_leader(GetDataset(command.dataset)).rosters
             roster_id = get_roster_id(max(reversed(rosters), key=lambda roster: roster.version))
             number = client.submit_command(replace(command, confirmed_roster_id=roster_id))
         client.wait_for_coordinator(number, "the policy")

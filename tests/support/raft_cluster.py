@@ -8,12 +8,12 @@ from itertools import count
 from math import inf
 from random import Random
 
-from stickystats.consensus.disk import DiskJob
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.messages import decode_message
-from stickystats.consensus.probes import Readings
 from stickystats.consensus.replica import Replica
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.disk import DiskJob
 from tests.support.memory_disk import MemoryDisk, SimulatedCrash
 
 # Small bounds, so that a few commands cause checkpoints, compaction and multi-chunk transfers.

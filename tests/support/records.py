@@ -3,8 +3,8 @@
 import sqlite3
 from contextlib import closing
 
-from stickystats.consensus.disk import get_first_revision
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.consensus.storage.disk import get_first_revision
 from stickystats.runtime.records.database import RecordDatabase
 
 

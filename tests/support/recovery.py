@@ -51,7 +51,7 @@ def restore_coordinator_on_exit(network, tmp_path, *restore_options):
 
 
 def wait_until_stopped(network, site):
-    from stickystats.site.server.history_server import GetLocalState
+    from stickystats.site.server.steward.history_server import GetLocalState
     from stickystats.steward.client import StewardClient
 
     with StewardClient(network.directory / site, warns_of_rollback=False) as client:

@@ -16,7 +16,7 @@ from stickystats.protocol.messages import (
     decode_coordinator_message,
 )
 from stickystats.protocol.state_format import decode_state, encode_state
-from stickystats.site.state.offers import list_approvals
+from stickystats.site.state.steward.offers import list_approvals
 from tests.simulation import fixtures
 from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator, MemoryRecords
 from tests.simulation.fixtures import DATASET

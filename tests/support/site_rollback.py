@@ -1,7 +1,7 @@
 """Rollbacks and restores of a site whose applications run on an in-memory log."""
 
 from stickystats.protocol import messages
-from stickystats.site.server.history_server import ReadHistory
+from stickystats.site.server.steward.history_server import ReadHistory
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
 from tests.simulation.direct import COORDINATOR_PEER

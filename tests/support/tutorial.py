@@ -1,13 +1,13 @@
-"""The code blocks of docs/tutorial.md."""
+"""The code blocks of docs/analyst.md."""
 
 import re
 from pathlib import Path
 
-TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
+TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "analyst.md"
 
 
-def read_code_blocks(language):
-    return re.findall(rf"^```{language}\n(.*?)^```", TUTORIAL_PATH.read_text(), re.M | re.S)
+def read_code_blocks(language, path=TUTORIAL_PATH):
+    return re.findall(rf"^```{language}\n(.*?)^```", path.read_text(), re.M | re.S)
 
 
 def run_code_blocks(blocks, **namespace):

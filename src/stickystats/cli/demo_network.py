@@ -4,6 +4,7 @@ import shlex
 import shutil
 import signal
 import sys
+import tempfile
 import time
 import tomllib
 from pathlib import Path
@@ -21,8 +22,9 @@ from stickystats.cluster.processes import (
     stop_cluster,
 )
 from stickystats.cluster.provisioning.layout import get_site_names, init_cluster
-from stickystats.demo.events import EVENT_SCHEMA_PATH, write_event_site
+from stickystats.demo.events import CONCEPTS_PATH, EVENT_SCHEMA_PATH, write_event_site
 from stickystats.demo.synthetic import SCHEMA_PATH, get_site_sizes, write_site
+from stickystats.ingest.vocabulary.build import build_vocabulary
 from stickystats.privacy.amounts import parse_cost
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.steward.operations import get_budget, publish_snapshot
@@ -43,7 +45,16 @@ def run_demo(
     """Run the tour in `directory`. If `keep_running`, serve until a signal raises an exception."""
     row_counts = get_site_sizes(site_count, *row_range, SEED)
     sites = get_site_names(site_count)
-    init_cluster(directory, site_count, [SCHEMA_PATH, EVENT_SCHEMA_PATH], parse_cost(BUDGET))
+    with tempfile.TemporaryDirectory() as temporary_name:
+        build_vocabulary(CONCEPTS_PATH, vocabulary_path := Path(temporary_name, "vocabulary"))
+        init_cluster(
+            directory,
+            site_count,
+            [SCHEMA_PATH, EVENT_SCHEMA_PATH],
+            parse_cost(BUDGET),
+            vocabulary_path=vocabulary_path,
+            vocabulary_datasets=[EVENT_DATASET],
+        )
     try:
         print(f"1. Starting {site_count} sites and a coordinator, each of 3 replica processes.")
         start_cluster(directory)
@@ -134,6 +145,7 @@ def _print_instructions(directory: Path) -> None:
         f'{command} count {DATASET} --where "smoker AND bmi >= 30" --rho 0.001',
         f"{command} histogram {DATASET} --by sex --by age=0,18,65,121 --rho 0.001",
         f"{command} mean {DATASET} systolic_bp --by sex --rho 0.01",
+        f"{command} codes bleeding --dataset {EVENT_DATASET}",
         f'{command} count {EVENT_DATASET} --where "count(drugs) > 3" --rho 0.001',
         f"{command} site budget {shlex.quote(str(directory / 'site-01'))} --dataset {DATASET}",
         f"{command} cluster status {shlex.quote(str(directory))}",

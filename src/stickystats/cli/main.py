@@ -23,12 +23,29 @@ COMMAND_MODULES = {
     "backup": "operator.backup",
     "certificates": "operator.certificates",
     "analyst": "operator.analysts",
+    "sign-on": "operator.sign_on",
     "derive": "analyst.derive",
     "cohort": "analyst.cohort",
+    "code-set": "analyst.code_set",
 }
 # The commands of these modules are at the top level.
-TOP_LEVEL_MODULES = ("analyst.requests", "analyst.releases", "analyst.codes", "demo")
-CLIENT_MODULES = ("analyst.requests", "analyst.releases", "analyst.derive", "operator.analysts")
+TOP_LEVEL_MODULES = (
+    "analyst.requests",
+    "analyst.releases",
+    "analyst.datasets",
+    "analyst.codes",
+    "analyst.login",
+    "demo",
+)
+CLIENT_MODULES = (
+    "analyst.requests",
+    "analyst.releases",
+    "analyst.datasets",
+    "analyst.derive",
+    "analyst.cohort",
+    "analyst.code_set",
+    "operator.analysts",
+)
 
 
 class _StrictCommand(TyperCommand):
@@ -55,6 +72,8 @@ def create_app(command: str | None = None) -> typer.Typer:
     """Return the application, without the modules that `command` does not need."""
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_handle_global_options)
+    if command == "--version":
+        return app
     if command not in COMMAND_MODULES:
         for module_name in TOP_LEVEL_MODULES:
             module_app = _import_app(module_name)

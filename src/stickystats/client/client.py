@@ -5,7 +5,7 @@ import math
 import os
 import sys
 import time
-import tomllib
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from functools import partial
@@ -22,12 +22,15 @@ from stickystats.client.arguments import (
     convert_argument,
     convert_mapping,
 )
-from stickystats.client.cohorts import EventOptions
+from stickystats.client.cohorts import EventOptions, resolve_saved_names
 from stickystats.client.columns import format_value
+from stickystats.client.configuration import CONFIG_VARIABLE as CONFIG_VARIABLE
+from stickystats.client.configuration import Configuration
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.edges import ColumnScales
 from stickystats.client.endpoint import Response
 from stickystats.client.errors import (
+    ClientError,
     ConfigurationError,
     InvalidRequest,
     RateLimited,
@@ -36,6 +39,7 @@ from stickystats.client.errors import (
     Unavailable,
     UnsupportedFormat,
 )
+from stickystats.client.library import CodeSets, Cohorts
 from stickystats.client.names import RequestedStatistic, match_statistics
 from stickystats.client.release import Release
 from stickystats.client.resources import (
@@ -60,15 +64,16 @@ from stickystats.client.statistics import (
     Variance,
     encode_request,
 )
+from stickystats.privacy.default_margin import DefaultMargin
 from stickystats.protocol.concepts import (
     DEFAULT_CONCEPT_LIMIT,
     MAX_CONCEPT_LIMIT,
     Concept,
     ConceptList,
 )
+from stickystats.protocol.totals import FULL_VIEW, VIEWS
 from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
-CONFIG_VARIABLE = "STICKYSTATS_CONFIG"
 FIRST_WAIT_S = 1.0  # After it, the client reports which sites a release waits for.
 POLL_WAIT_S = 5.0
 # A call that issues a token is not idempotent, so it outlasts the server's own timeouts.
@@ -78,12 +83,6 @@ ESTIMATES_PATH = "/v1/estimates"
 
 T = TypeVar("T")
 ProgressCallback = Callable[[Pending], None]
-
-
-class _Config(msgspec.Struct):
-    urls: list[str]
-    token: str
-    ca_file: str | None = None
 
 
 def print_progress(pending: Pending) -> None:
@@ -97,7 +96,9 @@ class Client:
 
     `timeout_s` bounds the wait for a release (`None`: no bound), and `retry_timeout_s` the retries
     of one call while no coordinator serves it. `on_progress` is called whenever the set of sites
-    that a pending release waits for changes.
+    that a pending release waits for changes. `proxy` is the URL of an HTTP CONNECT proxy; `None`
+    selects it by HTTPS_PROXY and NO_PROXY, and an empty string disables it. With
+    `view="totals"`, a release downloads the sites' values and signatures only when they are used.
     """
 
     def __init__(
@@ -110,35 +111,37 @@ class Client:
         retry_timeout_s: float = 30.0,
         on_progress: ProgressCallback | None = print_progress,
         purpose: str | None = None,
+        proxy: str | None = None,
+        view: str = FULL_VIEW,
     ) -> None:
-        self._pool = ConnectionPool(urls, token, ca_file)
+        self._pool = ConnectionPool(urls, token or "", ca_file, proxy)
         self._pinned_snapshots: dict[str, str] = {}
         self._scales = ColumnScales()
         self.timeout_s = timeout_s
         self.retry_timeout_s = retry_timeout_s
         self.on_progress = on_progress
         self.purpose = purpose
+        self.view = view
         self._check_options()
 
     @classmethod
     def from_config(cls, path: str | os.PathLike[str] | None = None, **options: Any) -> Self:
-        """Read `urls`, `token` and `ca_file` from the TOML file `path` or $STICKYSTATS_CONFIG.
+        """Read `urls`, `token`, `ca_file` and `proxy` from TOML: `path` or $STICKYSTATS_CONFIG.
 
-        `options` are the constructor's keyword arguments, and override the file. The URLs of moved
-        coordinator replicas are kept in `path` + ".moved".
+        A session of `stickystats login` replaces `token`. `options` are the constructor's keyword
+        arguments, and override both. The URLs of moved coordinator replicas are kept in `path` +
+        ".moved", or beside the session.
         """
-        path = os.environ.get(CONFIG_VARIABLE) if path is None else path
-        if not path:
-            raise ConfigurationError(
-                f"no client configuration: give the path of client.toml, or set {CONFIG_VARIABLE}"
-            )
-        try:
-            config = msgspec.convert(tomllib.loads(Path(path).read_text("utf-8-sig")), _Config)
-        except (OSError, ValueError) as error:
-            raise ConfigurationError(f"cannot read client configuration {path}: {error}") from None
-        ca_file = Path(path).parent / config.ca_file if config.ca_file else None
-        client = cls(**{"urls": config.urls, "token": config.token, "ca_file": ca_file, **options})
-        client._pool.use_moved_url_file(Path(f"{Path(path).absolute()}.moved"))
+        config = Configuration(path)
+        token, is_session = (
+            (options["token"], False) if "token" in options else config.select_token()
+        )
+        fields = {"urls": config.urls, "ca_file": config.ca_file, "proxy": config.proxy}
+        client = cls(**{**fields, "token": token, **options})
+        client._pool.has_session = is_session
+        client._pool.use_moved_url_file(
+            Path(f"{config.session_path if is_session else config.path.absolute()}.moved")
+        )
         return client
 
     def close(self) -> None:
@@ -149,6 +152,14 @@ class Client:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    @property
+    def cohorts(self) -> Cohorts:
+        return Cohorts(self._call_api, self._send_call)
+
+    @property
+    def code_sets(self) -> CodeSets:
+        return CodeSets(self._call_api, self._send_call)
 
     def pin_snapshot(self, dataset: str, snapshot: str | None = None) -> Self:
         """Return a client whose requests on `dataset` use `snapshot` (default: the current one)."""
@@ -224,6 +235,8 @@ class Client:
         snapshot = self._select_snapshot(dataset, snapshot)
         purpose = self.purpose if purpose in (None, "") else purpose
         find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
+        # Resolved here, once, so that a retry cannot meet a newer version of a name.
+        events = resolve_saved_names(dataset, events, self.cohorts.get, self.code_sets.get)
         body = encode_request(dataset, statistics, snapshot, purpose, output, find_scale, events)
         if idempotency_key is not None:
             _check_idempotency_key(idempotency_key)
@@ -246,6 +259,7 @@ class Client:
         """Return the cost, margins and expected refusals of `release`, without charging."""
         snapshot = self._select_snapshot(dataset, snapshot)
         find_scale = partial(self._scales.find_scale, self.get_dataset, dataset)
+        events = resolve_saved_names(dataset, events, self.cohorts.get, self.code_sets.get)
         body = encode_request(
             dataset, statistics, snapshot, self.purpose, output, find_scale, events
         )
@@ -317,6 +331,15 @@ class Client:
             dataset, codes=",".join(codes), system=system, relation=relation, limit=limit
         )
 
+    def _find_code_names(self, dataset: str, codes: list[str]) -> dict[str, str]:
+        """Omit a code that several systems have. A release is returned without names on failure."""
+        try:
+            concepts = self.get_concepts(dataset, *codes)
+        except (ClientError, ValueError):
+            return {}
+        counts = Counter(concept.code for concept in concepts)
+        return {concept.code: concept.name for concept in concepts if counts[concept.code] == 1}
+
     def _list_concepts(self, dataset: str, **parameters: str | int) -> list[Concept]:
         path = f"{_build_path('datasets', dataset)}/codes?{urlencode(parameters)}"
         result = self._call_api("GET", path, ConceptList)
@@ -368,9 +391,19 @@ class Client:
         path = _build_path("datasets", dataset, "default-quota")
         return self._call_api("PUT", path, DefaultQuota, {"total": total})
 
+    def set_default_margin(self, dataset: str, margin: int | None) -> DefaultMargin:
+        """`None` is the finest margin at which the default quota buys 100 counts."""
+        path = _build_path("datasets", dataset, "default-margin")
+        return self._call_api("PUT", path, DefaultMargin, {"margin": margin})
+
     def confirm_token(self, name: str) -> Analyst:
         """Reactivate the token of `name`, which the restore of a backup has suspended."""
         return self._call_api("POST", _build_path("analysts", name, "token", "confirm"), Analyst)
+
+    def link_identity(self, name: str, subject: str) -> Analyst:
+        """Let the identity provider's user `subject` sign in as the analyst `name`."""
+        path = _build_path("analysts", name, "identity")
+        return self._call_api("PUT", path, Analyst, {"subject": subject})
 
     def replace_token(self, name: str, *, expires_at: datetime | None = None) -> Credentials:
         """Issue a new token to `name`, which revokes the previous one."""
@@ -397,6 +430,8 @@ class Client:
         check_duration("retry_timeout_s", self.retry_timeout_s)
         if self.timeout_s is not None:
             check_duration("timeout_s", self.timeout_s)
+        if self.view not in VIEWS:
+            raise ConfigurationError(f"view must be {' or '.join(VIEWS)}, got {self.view!r}")
         if not (self.on_progress is None or callable(self.on_progress)):
             raise ConfigurationError(f"on_progress must be callable, got {self.on_progress!r}")
 
@@ -405,6 +440,9 @@ class Client:
 
     def _fetch_roster(self, roster_id: str) -> bytes:
         return msgspec.json.encode(self.get_roster(roster_id))
+
+    def _fetch_document(self, release_id: str) -> bytes:
+        return self._send_call("GET", _build_path("releases", release_id)).body
 
     def _call_api(self, method: str, path: str, response_type: type[T], fields: Any = None) -> T:
         return _decode_response(self._send_call(method, path, fields), response_type)
@@ -436,6 +474,7 @@ class Client:
         pending: Pending | None = None
         reported: Pending | None = None
         requested: list[RequestedStatistic] = []
+        view_query = "" if self.view == FULL_VIEW else f"&view={self.view}"
         first_request = (method, path, body, headers)
         while True:
             now_s = time.monotonic()
@@ -444,7 +483,7 @@ class Client:
             try:
                 response = self._pool.send_request(
                     method,
-                    f"{path}?wait={wait_s:.3f}",
+                    f"{path}?wait={wait_s:.3f}{view_query}",
                     body,
                     headers=headers,
                     wait_s=wait_s,
@@ -469,7 +508,17 @@ class Client:
             if body is not None:
                 requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))
             if response.status == 200:
-                return Release(response.body, self._fetch_roster, requested)
+                missing_sites = response.headers.get("Missing-Sites", "").replace(",", " ").split()
+                release = Release(
+                    response.body,
+                    self._fetch_roster,
+                    requested,
+                    missing_sites,
+                    self._fetch_document,
+                )
+                for result in release.statistics:
+                    result.add_code_names(partial(self._find_code_names, release.dataset))
+                return release
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
             if response.status == 202:
                 if time.monotonic() >= deadline_s:

@@ -1,8 +1,8 @@
 """The contents of a table, which its renderings and its plots share."""
 
 import datetime
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
 from math import prod
 from typing import NamedTuple, Self
 
@@ -33,6 +33,7 @@ class TableData:
     pooled: Self | None = None
     subset: str = ""
     time_label_index: int | None = None  # Set for a curve: the index in `labels` of its times.
+    code_names: Mapping[str, Mapping[Value, str]] | None = None  # By label column and code.
 
     @property
     def header(self) -> list[str]:
@@ -48,6 +49,17 @@ class TableData:
 
     def get_heading(self, max_length: int = MAX_HEADING_LENGTH) -> list[str]:
         return [shorten_text(line, max_length) for line in (self.title, self.subset) if line]
+
+    def add_code_names(self) -> Self:
+        """Return the table for display, in which each code's name follows the code."""
+        if not self.code_names:
+            return self
+        labels = []
+        for name, values in self.labels:
+            names = self.code_names.get(name, {})
+            labels.append(Column(name, [f"{x} {names[x]}" if x in names else x for x in values]))
+        pooled = self.pooled and replace(self.pooled, code_names=self.code_names).add_code_names()
+        return replace(self, labels=labels, pooled=pooled, code_names=None)
 
     def __len__(self) -> int:
         return len(self.values[0].values)

@@ -11,8 +11,15 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import parse_qsl
 
+from stickystats.client.configuration import LOGIN_ADVICE
 from stickystats.client.endpoint import Endpoint, ExpiredConnection, Request, Response
-from stickystats.client.errors import ApiError, ConfigurationError, Unavailable, decode_problem
+from stickystats.client.errors import (
+    ApiError,
+    ConfigurationError,
+    Unauthenticated,
+    Unavailable,
+    decode_problem,
+)
 from stickystats.client.failover import Failover
 from stickystats.client.moved_replicas import MovedUrlFile
 from stickystats.runtime.config import MOVED_REPLICAS_HEADER
@@ -32,24 +39,28 @@ class ConnectionPool:
     """Sends each request to the coordinator that was last found to be responsive. Thread-safe."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, ca_file: str | os.PathLike[str] | None = None
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None = None,
+        proxy: str | None = None,
     ) -> None:
+        """`token` is `None` for the calls of a sign-in."""
         if isinstance(urls, str) or not urls:
             raise ConfigurationError("urls must be a list of at least one coordinator URL")
-        if not (token and token.isascii() and token.isprintable()):
+        if token is not None and not (token and token.isascii() and token.isprintable()):
             raise ConfigurationError("token must be a non-empty string of printable ASCII")
-        self._endpoints = [Endpoint(url, ca_file) for url in urls]
+        self._endpoints = [Endpoint(url, ca_file, proxy) for url in urls]
         self._preferred_endpoint = self._endpoints[random.randrange(len(urls))]
-        self._token, self._ca_file = token, ca_file
+        self._token, self._ca_file, self._proxy = token or "", ca_file, proxy
+        self.has_session = False  # Whether `token` is from `stickystats login`.
         # By replica name. It is replaced and never modified, so threads need no lock.
         self._moved_endpoints: dict[str, Endpoint] = {}
         self._moved_header = ""  # The latest one.
         self._moved_url_file: MovedUrlFile | None = None
-        self._headers = {
-            "Authorization": f"Bearer {token}",
-            "Content-Type": "application/json",
-            "Accept-Encoding": "zstd",
-        }
+        self._headers = {"Content-Type": "application/json", "Accept-Encoding": "zstd"}
+        if token is not None:
+            self._headers["Authorization"] = f"Bearer {token}"
 
     def use_moved_url_file(self, path: Path) -> None:
         """Load the URLs of moved replicas from `path`, and save those that are learned later."""
@@ -103,6 +114,9 @@ class ConnectionPool:
                 if response.status not in RETRYABLE_STATUSES:
                     response = failover.finish(response)
                     self._preferred_endpoint = failover.faster_endpoint or endpoint
+                    if response.status == 401 and self.has_session:
+                        detail = _decode_error(response, has_undecided_copy).detail
+                        raise Unauthenticated(f"{detail}; {LOGIN_ADVICE}", response.status)
                     if response.status >= 400:
                         raise _decode_error(response, has_undecided_copy)
                     return response
@@ -155,7 +169,7 @@ class ConnectionPool:
         known_endpoints = {endpoint.url: endpoint for endpoint in self._get_endpoint_order()}
         for name, url in urls.items():
             with suppress(ConfigurationError):
-                endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file)
+                endpoint = known_endpoints.get(url) or Endpoint(url, self._ca_file, self._proxy)
                 if endpoint.has_tls:
                     self._moved_endpoints = self._moved_endpoints | {name: endpoint}
         for endpoint in set(known_endpoints.values()).difference(self._get_endpoint_order()):

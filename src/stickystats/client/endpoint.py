@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from weakref import WeakSet
 
 from stickystats.client.errors import ConfigurationError
+from stickystats.client.proxy import TunnelConnection, select_proxy
 from stickystats.runtime.config import is_loopback
 
 MAX_IDLE_CONNECTIONS = 32
@@ -48,7 +49,9 @@ class ExpiredConnection(ConnectionError):
 class Endpoint:
     """One coordinator and its idle connections."""
 
-    def __init__(self, url: str, ca_file: str | os.PathLike[str] | None) -> None:
+    def __init__(
+        self, url: str, ca_file: str | os.PathLike[str] | None, proxy: str | None = None
+    ) -> None:
         try:
             parts = urlsplit(url)
             self._port = parts.port
@@ -62,6 +65,7 @@ class Endpoint:
         self.has_tls = parts.scheme == "https"
         self.ready_at_s = -math.inf  # The monotonic time of the last successful probe.
         self._host = parts.hostname
+        self._proxy = select_proxy(parts.netloc, proxy) if self.has_tls else None
         self._path_prefix = parts.path.rstrip("/")
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._close_count = 0
@@ -114,7 +118,7 @@ class Endpoint:
             response = self.send_request(_PROBE, timeout_s, lambda _: True)
         except ExpiredConnection:  # The idle connections are now closed.
             return self.probe_readiness(timeout_s)
-        except (OSError, http.client.HTTPException):
+        except (OSError, http.client.HTTPException, ConfigurationError):
             return False
         if response.status == 200:
             self.ready_at_s = time.monotonic()
@@ -138,6 +142,8 @@ class Endpoint:
                 return self._idle_connections.pop()
         if self._context is None:
             return http.client.HTTPConnection(self._host, self._port)
+        if self._proxy is not None:
+            return TunnelConnection(self._proxy, self._host, self._port, self._context)
         return http.client.HTTPSConnection(self._host, self._port, context=self._context)
 
 

@@ -26,11 +26,20 @@ class ResultNames(NamedTuple):
     column: str | None  # Of a mean or variance.
     where: str | None  # None if the definition's own filter is readable.
     legend: list[str]  # The definition of each generated name.
+    code_axis_indexes: list[int]  # Of the axes whose labels are codes.
+
+
+class _AxisOutline(msgspec.Struct):
+    type: str | None = None
 
 
 class _Outline(msgspec.Struct):
+    by: list[_AxisOutline] = []
     column: str | None = None
     events: msgspec.Raw = msgspec.Raw()
+
+    def list_code_axes(self) -> list[int]:
+        return [index for index, axis in enumerate(self.by) if axis.type == "code"]
 
 
 def match_statistics(body: bytes, header: str | None) -> list[RequestedStatistic]:
@@ -48,7 +57,9 @@ def get_result_names(encoded: EncodedResult, requested: RequestedStatistic | Non
     case_names = [f"{CASES_AXIS_NAME}_{letter}" for letter in ascii_lowercase]
     if not outline.events:
         axis_names = _list_axis_names(encoded.axes, case_names)
-        return ResultNames(encoded.axes, axis_names, outline.column, None, [])
+        return ResultNames(
+            encoded.axes, axis_names, outline.column, None, [], outline.list_code_axes()
+        )
     from stickystats.query.statistics import description  # It imports NumPy.
     from stickystats.query.statistics.codec import decode_statistic
 
@@ -56,7 +67,9 @@ def get_result_names(encoded: EncodedResult, requested: RequestedStatistic | Non
     axes = [ResultAxis(axis.labels, axis.column) for axis in description.get_axis_labels(statistic)]
     column = statistic.measure.column if statistic.measure else None
     where = description.format_where(statistic)
-    return ResultNames(axes, _list_axis_names(axes, case_names), column, where, legend)
+    return ResultNames(
+        axes, _list_axis_names(axes, case_names), column, where, legend, outline.list_code_axes()
+    )
 
 
 def _get_requested_names(
@@ -75,7 +88,9 @@ def _get_requested_names(
     case_names = [f"{CASES_AXIS_NAME}_{rank + 1}" if rank else CASES_AXIS_NAME for rank in ranks]
     column = outline.column and _select_name(outline.column, fields)
     where = fields.get("where") if outline.events else None
-    return ResultNames(axes, _list_axis_names(axes, case_names), column, where, [])
+    return ResultNames(
+        axes, _list_axis_names(axes, case_names), column, where, [], outline.list_code_axes()
+    )
 
 
 def _select_name(canonical_name: str, fields: dict[str, Any]) -> str:

@@ -39,6 +39,7 @@ class _Panel(NamedTuple):
 def plot_tables(tables: Sequence[TableData]) -> "Figure":
     """Return a pyplot figure with one panel per table."""
     pyplot = import_optional("matplotlib.pyplot")
+    tables = [table.add_code_names() for table in tables]
     panels = list(map(_select_panel, tables))
     heights = [panel.height_inches for panel in panels]
     figure: Figure = pyplot.figure(figsize=(WIDTH_INCHES, sum(heights)), layout="constrained")

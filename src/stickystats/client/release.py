@@ -3,6 +3,7 @@
 import html
 import os
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from itertools import chain, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
@@ -12,12 +13,13 @@ import msgspec
 from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult
 from stickystats.client.columns import Column, Value, make_unique
-from stickystats.client.errors import ConfigurationError, UnsupportedFormat
+from stickystats.client.errors import ConfigurationError, UnsupportedFormat, VerificationFailed
 from stickystats.client.names import RequestedStatistic
 from stickystats.client.resources import Verification
 from stickystats.client.result import Estimate, Result
 from stickystats.client.statistics import Output
 from stickystats.client.tables import Table
+from stickystats.protocol.totals import extract_totals
 
 if TYPE_CHECKING:
     import pandas
@@ -33,7 +35,7 @@ class Site(msgspec.Struct, frozen=True):
     name: str
     snapshot: str
     as_of: str | None
-    signature: str
+    signature: str | None = None  # The totals view has none.
 
 
 class _Version(msgspec.Struct):
@@ -56,11 +58,41 @@ class _LabelKey(NamedTuple):
     name: str
 
 
+class _DocumentSource:
+    """Apart from `Release`, so that no reference cycle with its results retains a document."""
+
+    def __init__(
+        self, received: bytes, fields: _Document, fetch_document: Callable[[str], bytes] | None
+    ) -> None:
+        self._received = received
+        self._fields = fields
+        self._is_totals = any(site.signature is None for site in fields.sites)
+        self._fetch_document = fetch_document
+
+    @cached_property
+    def full_view(self) -> tuple[bytes, _Document]:
+        if not self._is_totals:
+            return self._received, self._fields
+        if self._fetch_document is None:
+            raise UnsupportedFormat(
+                "this is the totals view, without the sites' values and signatures; "
+                f"get the whole release {self._fields.id} from a coordinator"
+            )
+        document = self._fetch_document(self._fields.id)
+        if extract_totals(document) != self._received:
+            raise VerificationFailed(f"release {self._fields.id} differs from its totals view")
+        return document, _decode_document(document)
+
+    def get_result_loader(self, index: int) -> Callable[[], EncodedResult] | None:
+        return (lambda: self.full_view[1].statistics[index]) if self._is_totals else None
+
+
 class Release:
     """A saved release. `document` is the same for every analyst and every coordinator.
 
     `statistics` holds the results in the request's order. `fetch_roster` maps a roster id to the
-    roster's JSON, for `verify`. `requested` supplies the names of defined values.
+    roster's JSON, for `verify`. `requested` supplies the names of defined values. If `document`
+    is the totals view, `fetch_document` maps the release id to the whole document, on first use.
     """
 
     def __init__(
@@ -68,18 +100,30 @@ class Release:
         document: bytes,
         fetch_roster: Callable[[str], bytes] | None = None,
         requested: Sequence[RequestedStatistic] = (),
+        missing_sites: Sequence[str] = (),
+        fetch_document: Callable[[str], bytes] | None = None,
     ) -> None:
         fields = _decode_document(document)
-        self.document = document
+        self._source = _DocumentSource(document, fields, fetch_document)
         self.id = fields.id
         self.dataset = fields.dataset
         self.snapshot = fields.snapshot
         self.roster = fields.roster
         self.sites = fields.sites
-        self.statistics = list(map(Result, fields.statistics, chain(requested, repeat(None))))
+        self.missing_sites = list(missing_sites)  # Temporarily dropped. Not in the document.
+        self.statistics = [
+            Result(result, names, self._source.get_result_loader(index))
+            for index, (result, names) in enumerate(
+                zip(fields.statistics, chain(requested, repeat(None)), strict=False)
+            )
+        ]
         self._requested = requested
         self.output: Output = "pooled" if fields.format == POOLED_DOCUMENT_FORMAT else "sites"
         self._fetch_roster = fetch_roster
+
+    @property
+    def document(self) -> bytes:
+        return self._source.full_view[0]
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -157,7 +201,7 @@ class Release:
         return (
             f"Release {self.id[:12]} of {self.dataset!r}: {len(self.statistics)} "
             f"statistics from {len(self.sites)} sites"
-        )
+        ) + (f", without {', '.join(self.missing_sites)}" if self.missing_sites else "")
 
     def _get_coordinator_roster(self) -> bytes:
         if self._fetch_roster is None:

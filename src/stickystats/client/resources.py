@@ -6,6 +6,8 @@ from typing import Any
 
 import msgspec
 
+from stickystats.privacy.default_margin import DefaultMargin
+
 
 class Pending(msgspec.Struct, frozen=True):
     """A durable request that has not finished, and the sites that have yet to answer."""
@@ -57,6 +59,7 @@ class Dataset(msgspec.Struct, frozen=True):
     sites: list[DatasetSite]
     default_quota: DefaultQuota | None = None
     pooled_max_colluding: int | None = None  # `None` until every site allows pooled output.
+    default_margin: DefaultMargin | None = None
 
 
 class EstimateWarning(msgspec.Struct, frozen=True):
@@ -94,6 +97,13 @@ class EarlierRelease(msgspec.Struct, frozen=True):
     snapshot: str
 
 
+class PreciseRelease(msgspec.Struct, frozen=True):
+    """A saved answer to the same statistics, with no larger margin. Reading it is free."""
+
+    id: str
+    margins: list[int | float | None]  # As `StatisticEstimate.margin`, one per statistic.
+
+
 class ReleaseEstimate(msgspec.Struct, frozen=True):
     """What a request would cost now: `cost` is the amount of `unit` that is still to pay."""
 
@@ -105,11 +115,13 @@ class ReleaseEstimate(msgspec.Struct, frozen=True):
     statistics: list[StatisticEstimate]
     refusals: list[Refusal]
     earlier: EarlierRelease | None = None
+    more_precise: PreciseRelease | None = None
 
 
 class CatalogueStatistic(msgspec.Struct, frozen=True):
     kind: str
     description: str
+    title: str = ""
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):
@@ -120,6 +132,8 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     dataset: str
     snapshot: str
     statistics: list[CatalogueStatistic]
+    cost: Decimal | None = None  # Of all of its statistics, in the unit of the budgets.
+    date: str | None = None  # YYYY-MM-DD, in UTC.
 
 
 class CataloguePage(msgspec.Struct, frozen=True):
@@ -155,6 +169,13 @@ class Quota(msgspec.Struct, frozen=True):
     is_default: bool = False
 
 
+class Identity(msgspec.Struct, frozen=True):
+    """The user of an identity provider who signs in as an analyst."""
+
+    issuer: str
+    subject: str
+
+
 class Analyst(msgspec.Struct, frozen=True):
     """`token_state` is "active", "revoked", "expired" or, after a restore, "suspended"."""
 
@@ -164,6 +185,7 @@ class Analyst(msgspec.Struct, frozen=True):
     quota: dict[str, Quota]
     token_state: str = "active"
     token_expires_at: datetime | None = None
+    identity: Identity | None = None
 
 
 class Credentials(msgspec.Struct, frozen=True):

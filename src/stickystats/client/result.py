@@ -1,7 +1,7 @@
 """One released statistic: its values, and the tables that follow from them at no cost."""
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, NamedTuple, Unpack
@@ -10,7 +10,7 @@ import msgspec
 
 from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult, Grouping, Label, Selection
-from stickystats.client.columns import Column, expand_labels
+from stickystats.client.columns import Column, Value, expand_labels
 from stickystats.client.names import RequestedStatistic, get_result_names
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
 from stickystats.query.canonical.predicate import format_predicate
@@ -58,13 +58,27 @@ class Result:
     """One released statistic. `pooled` and each site's `values` are row-major over `axes`.
 
     With pooled output, `sites` is empty. `legend` defines the names that were generated for
-    defined values, if the release was read without its request.
+    defined values, if the release was read without its request. `code_names` has the vocabulary's
+    names, by axis and code.
     """
 
-    def __init__(self, encoded: EncodedResult, requested: RequestedStatistic | None = None) -> None:
+    def __init__(
+        self,
+        encoded: EncodedResult,
+        requested: RequestedStatistic | None = None,
+        load_with_sites: Callable[[], EncodedResult] | None = None,
+    ) -> None:
+        self._load_with_sites = load_with_sites
         self._names = names = get_result_names(encoded, requested)
         self._encoded = msgspec.structs.replace(encoded, axes=names.axes)
         self.axes, self.axis_names, self.legend = names.axes, names.axis_names, names.legend
+        self.code_names: dict[str, dict[Value, str]] = {}
+
+    def add_code_names(self, find_names: Callable[[list[str]], Mapping[str, str]]) -> None:
+        """Fill `code_names`, with one call of `find_names` for each axis on a code."""
+        for index in self._names.code_axis_indexes:
+            names = find_names(list(filter(None, self.axes[index].labels)))
+            self.code_names[self.axis_names[index]] = {code: names[code] for code in names}
 
     @cached_property
     def definition(self) -> dict[str, Any]:
@@ -87,7 +101,7 @@ class Result:
     def sites(self) -> dict[str, SiteValues]:
         return {
             name: SiteValues(_decode_values(site.values), _decode_sums(site.sums))
-            for name, site in self._encoded.sites.items()
+            for name, site in self._encoded_with_sites.sites.items()
         }
 
     @property
@@ -122,7 +136,7 @@ class Result:
         ]
         if read_flag("include_sites", include_sites):
             self._check_site_values()
-            sites = self._encoded.sites
+            sites = self._encoded_with_sites.sites
             values += [Column(name, _decode_values(site.values)) for name, site in sites.items()]
         axes = [
             Column(name, axis.display_labels)
@@ -130,7 +144,8 @@ class Result:
         ]
         is_additive = self.kind in ("count", "histogram")
         labels, subset = expand_labels(axes), self._describe_subset({})
-        return Table(self.title, labels, values, is_additive=is_additive, subset=subset)
+        table = Table(self.title, labels, values, is_additive=is_additive, subset=subset)
+        return replace(table, code_names=self.code_names)
 
     def to_site_table(self) -> Table:
         """Return one row per cell and site, each with the interval for that site's noise."""
@@ -147,7 +162,9 @@ class Result:
         return self.get_plot_table(per_site).plot()
 
     def get_plot_table(self, per_site: bool | None) -> Table:
-        is_per_site = bool(self._encoded.sites) and not self.axes if per_site is None else per_site
+        is_per_site = (
+            not self.axes and bool(self._encoded_with_sites.sites) if per_site is None else per_site
+        )
         return self.to_site_table() if read_flag("per_site", is_per_site) else self.to_table()
 
     def get_totals(self, **grouping: Unpack[Grouping]) -> Table:
@@ -309,13 +326,14 @@ class Result:
         arguments += tuple(read_flag(name, value) for name, value in flags.items())
         if read_flag("per_site", grouping.get("per_site", False)):
             self._check_site_values()
-        table = replace(derive(*arguments, grouping), subset=self._describe_subset(grouping))
+        table = derive(*arguments, grouping)
+        table = replace(table, subset=self._describe_subset(grouping), code_names=self.code_names)
         if grouping.get("per_site"):
             return replace(table, pooled=derive(*arguments, {**grouping, "per_site": False}))
         return table
 
     def _check_site_values(self) -> None:
-        if not self._encoded.sites:
+        if not self._encoded_with_sites.sites:
             raise ValueError("the release has pooled output, which holds no site's own values")
 
     def _describe_subset(self, grouping: Grouping) -> str:
@@ -323,16 +341,22 @@ class Result:
         return "; ".join([*parts, f"where {self.where}"] if self.where else parts)
 
     @cached_property
+    def _encoded_with_sites(self) -> EncodedResult:
+        if self._load_with_sites is None or "pooled" in self.definition:
+            return self._encoded
+        return msgspec.structs.replace(self._load_with_sites(), axes=self.axes)
+
+    @cached_property
     def _analysis(self) -> "Analysis":
         from stickystats.client.derived.descriptive import Analysis  # It imports NumPy.
 
-        return Analysis(self._encoded, self._names)
+        return Analysis(self._encoded_with_sites, self._names)
 
     @cached_property
     def _outcomes(self) -> "OutcomeAnalysis":
         from stickystats.client.derived.outcomes import OutcomeAnalysis
 
-        return OutcomeAnalysis(self._encoded, self._names)
+        return OutcomeAnalysis(self._encoded_with_sites, self._names)
 
     def __repr__(self) -> str:
         return repr(self.to_table())

@@ -4,7 +4,7 @@ import csv
 import datetime
 import html
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, TextIO
 
 import msgspec
@@ -52,10 +52,7 @@ class Table(TableData):
 
     def write_csv(self, file: TextIO) -> None:
         """Write the table. A spreadsheet reads every label and column name as text."""
-        labels = [
-            [escape_formula(format_label(label)) for label in column.values]
-            for column in self.labels
-        ]
+        labels = [format_column(column.values, _format_csv_label) for column in self.labels]
         # With "\r" in the terminator, the writer quotes a label that contains either line break.
         writer = csv.writer(file, lineterminator="\r\n")
         writer.writerow(map(escape_formula, self.header))
@@ -111,7 +108,8 @@ class Table(TableData):
         return [column.values for column in (*self.labels, *self.values)]
 
     def _format_columns(self, max_rows: int | None) -> list[list[str]]:
-        labels = [list(map(format_label, column.values[:max_rows])) for column in self.labels]
+        columns = self.add_code_names().labels
+        labels = [list(map(format_label, column.values[:max_rows])) for column in columns]
         values = [column.values[:max_rows] for column in self.values]
         if not any(float in map(type, column) for column in values[: len(INTERVAL_COLUMNS)]):
             return [format_column(column) for column in (*labels, *values)]
@@ -124,9 +122,11 @@ class Table(TableData):
         return f"({self.interval_note})"
 
 
-def format_column(values: Sequence[Value]) -> list[str]:
+def format_column(
+    values: Sequence[Value], format_item: Callable[[Value], str] = format_value
+) -> list[str]:
     """Format each distinct value once: labels and small noisy counts repeat many times."""
-    texts = {value: format_value(value) for value in set(values)}
+    texts = {value: format_item(value) for value in set(values)}
     return list(map(texts.__getitem__, values))
 
 
@@ -142,6 +142,10 @@ def align_columns(header: Sequence[str], columns: Sequence[Sequence[str]], text_
     )
     rows = [tuple(names), tuple("-" * width for width in widths), *zip(*columns, strict=True)]
     return "\n".join([(template % row).rstrip() for row in rows])
+
+
+def _format_csv_label(label: Value) -> str:
+    return escape_formula(format_label(label))
 
 
 def escape_formula(text: str) -> str:

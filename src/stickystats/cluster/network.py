@@ -70,11 +70,14 @@ def init_network(
     replica_count: int = 3,
     base_port: int | None = None,
     hosts: Sequence[str] | None = None,
+    site_addresses: Sequence[str] = (),
+    api_addresses: Sequence[str] = (),
 ) -> None:
     """Create the coordinator of a network with no sites, and `client.toml`, in `directory`."""
     directory = Path(directory).absolute()
     check_replica_count("replica", replica_count)
     placement = Placement(hosts, base_port, PORTS_PER_COORDINATOR * replica_count)
+    placement.set_public_addresses(replica_count, site=site_addresses, api=api_addresses)
     with stage_directory(directory) as staged:
         create_coordinator(staged, placement, replica_count, staged / CLIENT_CONFIG_NAME)
 

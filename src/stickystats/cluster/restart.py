@@ -104,8 +104,8 @@ def override_quorum(directory: Path, name: str) -> None:
 async def _restart_member(
     client: StatusClient, node: Node, members: Sequence[Node], allows_downtime: bool
 ) -> str:
-    statuses = {status.name: status for status in await client.get_statuses(members)}
-    previous = statuses.pop(node.name)
+    timeout_s = 0 if allows_downtime else REJOIN_TIMEOUT_S
+    previous, peers = await _wait_for_peer_stores(client, node, members, timeout_s)
     if previous.state == "down":
         if previous.pid is not None or "CERTIFICATE" in previous.details["error"].upper():
             raise ClusterError(
@@ -117,17 +117,15 @@ async def _restart_member(
     if is_local and (version := previous.details["protocol_version"]) > MAX_PROTOCOL_VERSION:
         cause = describe_unsupported_version(version, MAX_PROTOCOL_VERSION)
         raise ClusterError(f"{node.name} was not restarted: {cause}")
-    trusted_count = sum(item.is_trusted and not item.pending_stores for item in statuses.values())
-    if not allows_downtime and trusted_count <= len(node.config.peers) // 2:
-        causes = "".join(f"{it}; " for it in map(describe_recovery, statuses.values()) if it)
+    caught_up_count = _count_caught_up(peers)
+    if not allows_downtime and caught_up_count <= len(node.config.peers) // 2:
+        causes = "".join(f"{it}; " for it in map(describe_recovery, peers) if it)
         raise ClusterError(
-            f"{causes}without {node.name}, {node.config.group} would have {trusted_count} "
+            f"{causes}without {node.name}, {node.config.group} would have {caught_up_count} "
             f"caught-up replicas of {len(node.config.peers)} and no quorum; start the others and "
             "wait for them, or pass --allow-downtime"
         )
-    commit_index = max(
-        status.details.get("commit_index", 0) for status in (previous, *statuses.values())
-    )
+    commit_index = max(status.details.get("commit_index", 0) for status in (previous, *peers))
 
     def is_ready(status: NodeStatus) -> bool:
         details = status.details
@@ -146,6 +144,29 @@ async def _restart_member(
             "run this command on its machine"
         )
     return f"{node.name}: restarted"
+
+
+def _count_caught_up(statuses: Sequence[NodeStatus]) -> int:
+    return sum(status.is_trusted and not status.pending_stores for status in statuses)
+
+
+async def _wait_for_peer_stores(
+    client: StatusClient, node: Node, members: Sequence[Node], timeout_s: float
+) -> tuple[NodeStatus, list[NodeStatus]]:
+    """Return the status of `node` and of its peers, after at most `timeout_s`.
+
+    Poll only while pending stores alone keep the peers from a quorum. That is normal after a
+    publication, which returns as soon as a majority has the store.
+    """
+    deadline_s, minority_size = time.monotonic() + timeout_s, len(node.config.peers) // 2
+    while True:
+        peers = await client.get_statuses(members)
+        status = peers.pop(members.index(node))
+        trusted_count = sum(peer.is_trusted for peer in peers)
+        awaits_stores = _count_caught_up(peers) <= minority_size < trusted_count
+        if not awaits_stores or status.state == "down" or time.monotonic() >= deadline_s:
+            return status, peers
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _request_restart(client: StatusClient, node: Node, overrides_quorum: bool) -> None:

@@ -26,7 +26,8 @@ from stickystats.consensus.raft import Raft
 STATE_INTERVAL_MS = 2000  # Also the timeout of a round.
 RANGE_INTERVAL_MS = 200
 PASS_INTERVAL_MS = 12 * 3600_000
-RANGE_RECORD_COUNT = 32
+RANGE_RECORD_COUNT = 120
+RANGE_MS_PER_RECORD = 6.25  # The pace of a pass. Most of the cost of a range is fixed.
 RANGE_BYTES = 1 << 18
 
 logger = logging.getLogger(__name__)
@@ -72,6 +73,7 @@ class Comparison:
         self._request: DigestRequest | None = None
         self._digests: dict[str, Digest] = {}  # The latest of each replica.
         self._request_ms = self._state_request_ms = self._pass_end_ms = -inf
+        self._next_round_ms = self._next_range_ms = -inf
         self._compared_index = -1  # Of the last state that every replica has compared.
         self._next_key = b""
         self._absent_names: set[str] = set()  # Peers that missed a round. No round waits for them.
@@ -107,7 +109,7 @@ class Comparison:
     def start_round(self) -> None:
         """Run on the leader in every flush, before it sends entries."""
         raft, request = self._raft, self._request
-        if self.view is None or raft.now_ms < self._request_ms + RANGE_INTERVAL_MS:
+        if self.view is None or raft.now_ms < self._next_round_ms:
             return
         if request is None or request.term != raft.term:
             compares_state = True
@@ -121,13 +123,16 @@ class Comparison:
             return
         if compares_state:
             self._state_request_ms, key_range = raft.now_ms, None
-        elif raft.now_ms >= self._pass_end_ms + PASS_INTERVAL_MS:
+        elif raft.now_ms >= max(self._pass_end_ms + PASS_INTERVAL_MS, self._next_range_ms):
             keys = [it.disputed_key for it in self._digests.values() if it.request == request]
             self._next_key = next((key for key in keys if key is not None), self._next_key)
-            key_range = (self._next_key, self._find_range_end())
+            end_key, record_count = self._find_range_end()
+            key_range = (self._next_key, end_key)
+            self._next_range_ms = raft.now_ms + RANGE_MS_PER_RECORD * record_count
         else:
+            self._next_round_ms = raft.now_ms + RANGE_INTERVAL_MS
             return
-        self._request_ms = raft.now_ms
+        self._request_ms, self._next_round_ms = raft.now_ms, raft.now_ms + RANGE_INTERVAL_MS
         round_number = request.round_number + 1 if request else 0
         request = DigestRequest(raft.term, raft.log.last_index, key_range, round_number)
         raft.outbox.extend((name, request) for name in raft.peer_names)
@@ -189,13 +194,15 @@ class Comparison:
         if keys and self._find_majority_value(answers):
             self._next_key, self._pass_end_ms = min(self._next_key, *keys), -inf
 
-    def _find_range_end(self) -> bytes | None:
-        size_bytes = 0
-        for count, (key, value) in enumerate(self._records.scan(b"", self._next_key)):
-            if count >= RANGE_RECORD_COUNT or size_bytes >= RANGE_BYTES:
-                return key
+    def _find_range_end(self) -> tuple[bytes | None, int]:
+        """Also return the number of records in the range."""
+        size_bytes = record_count = 0
+        for key, value in self._records.scan(b"", self._next_key):
+            if record_count >= RANGE_RECORD_COUNT or size_bytes >= RANGE_BYTES:
+                return key, record_count
             size_bytes += len(value)
-        return None
+            record_count += 1
+        return None, record_count
 
     def _compute_digest(self, key_range: KeyRange | None) -> bytes:
         assert self.view is not None

@@ -26,7 +26,7 @@ class Records(Protocol):
     def scan(self, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
         """Yield the records under `prefix` with key >= `prefix + start`, in key order.
 
-        The iterator is valid only until control returns to the host.
+        The iterator is valid only until the next `put`, or until control returns to the host.
         """
 
 

@@ -7,7 +7,7 @@ from stickystats.consensus.errors import (
 )
 from stickystats.consensus.interface import Application
 from stickystats.consensus.messages import Boot, Checkpoint, Entry
-from stickystats.consensus.overlay import Overlay
+from stickystats.consensus.storage.overlay import Overlay
 from stickystats.versions import BASE_PROTOCOL_VERSION
 
 MAX_TERM_STARTS = 1024

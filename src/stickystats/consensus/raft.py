@@ -34,8 +34,8 @@ from stickystats.consensus.messages import (
 )
 from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.recovery import UNKNOWN_INDEX, Recovery
-from stickystats.consensus.segments import Batch
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.segments import Batch
 
 MAX_UNSYNCED_MESSAGES = 256
 

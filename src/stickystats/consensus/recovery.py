@@ -2,13 +2,13 @@
 
 import logging
 
-from stickystats.consensus.disk import Disk
 from stickystats.consensus.errors import DamagedState, UnrecoverableState
 from stickystats.consensus.log import Log
 from stickystats.consensus.messages import Boot, Checkpoint
-from stickystats.consensus.segments import Batch, SegmentWriter, decode_batches
 from stickystats.consensus.settings import Settings
-from stickystats.consensus.witness import WitnessRecord, decode_witness, encode_witness
+from stickystats.consensus.storage.disk import Disk
+from stickystats.consensus.storage.segments import Batch, SegmentWriter, decode_batches
+from stickystats.consensus.storage.witness import WitnessRecord, decode_witness, encode_witness
 
 logger = logging.getLogger(__name__)
 

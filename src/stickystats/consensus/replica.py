@@ -13,10 +13,11 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from stickystats.consensus.checkpoints import Checkpoints
 from stickystats.consensus.comparison import Comparison
-from stickystats.consensus.disk import Disk, DiskJob, SegmentWrite
 from stickystats.consensus.interface import Application, Group, Peer, Records
+from stickystats.consensus.leadership.paths import PATH_PREFIX
+from stickystats.consensus.leadership.probes import Readings
+from stickystats.consensus.leadership.selection import Selection
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import (
     HEADER_BYTES,
@@ -34,18 +35,17 @@ from stickystats.consensus.messages import (
     decode_message,
     encode_message,
 )
-from stickystats.consensus.overlay import Overlay
-from stickystats.consensus.paths import PATH_PREFIX
-from stickystats.consensus.probes import Readings
 from stickystats.consensus.provenance import Provenance
 from stickystats.consensus.raft import Raft
 from stickystats.consensus.reads import Reads
 from stickystats.consensus.recovery import Recovery
-from stickystats.consensus.segments import Batch
-from stickystats.consensus.selection import Selection
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.checkpoints import Checkpoints
+from stickystats.consensus.storage.disk import Disk, DiskJob, SegmentWrite
+from stickystats.consensus.storage.overlay import Overlay
+from stickystats.consensus.storage.segments import Batch
+from stickystats.consensus.storage.witness import encode_witness
 from stickystats.consensus.version_negotiation import VersionNegotiation
-from stickystats.consensus.witness import encode_witness
 
 logger = logging.getLogger(__name__)
 

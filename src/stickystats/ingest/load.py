@@ -41,7 +41,7 @@ class LoadReport(msgspec.Struct, frozen=True):
     # Per column, its range or its most common values. Only `validate_sources` computes these.
     profiles: dict[str, str] = {}
     events: dict[str, TableReport] = {}  # Per event table that the snapshot has.
-    missing_tables: tuple[str, ...] = ()  # The other ones, sorted.
+    missing_inputs: tuple[str, ...] = ()  # The other ones and each missing "table.column", sorted.
     thinned_patient_count: int = 0
     # Per event table and column, its null count and profile. Only `validate_sources` has these.
     event_profiles: dict[str, dict[str, tuple[int, str]]] = {}
@@ -166,7 +166,7 @@ class _Load:
             self.report,
             fingerprint=events.fingerprint,
             events=events.reports,
-            missing_tables=tuple(sorted(events.tables.keys() - events.reports.keys())),
+            missing_inputs=events.missing_names,
             thinned_patient_count=events.thinned_patient_count,
         )
         return events

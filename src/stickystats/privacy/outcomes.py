@@ -146,6 +146,9 @@ def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estim
     exposed = (at_risk - (exits - events) / 2)[:, :-1]
     survivors = exposed - events[:, :-1]
     is_known = survivors > MIN_DIVISOR_MARGINS * np.sqrt(later_bin_counts * noise[1, 1])
+    ratio_bounds = _bound_bin_survival(
+        survivors, exposed, np.sqrt((later_bin_counts + 1) * noise[1, 1]), sampling_error
+    )
     survivors = np.where(is_known, survivors, np.nan)
     survival = np.cumprod(survivors / exposed, axis=1)
 
@@ -167,6 +170,19 @@ def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estim
         below, above = np.hypot(below, estimate - low), np.hypot(above, high - estimate)
     low, high = (np.insert(curve, 0, 1.0, axis=1) for curve in (estimate - below, estimate + above))
     last_high = np.take_along_axis(high, np.isfinite(high).sum(axis=1, keepdims=True) - 1, axis=1)
+    ratio_bounds = np.insert(np.where(np.isnan(survival), ratio_bounds, 1.0), 0, 1.0, axis=1)
+    last_high = np.minimum(last_high, 1.0) * np.cumprod(ratio_bounds, axis=1)
     # Sorting makes the noisy curve monotone. Sorted bounds would cover as little as 86%.
     estimate = np.insert(-np.sort(-estimate, axis=1), 0, 1.0, axis=1)
     return clip_interval(estimate, low, np.where(np.isnan(high), last_high, high), 1.0), at_risk
+
+
+def _bound_bin_survival(
+    survivors: FloatArray, exposed: FloatArray, margins: FloatArray, sampling_error: bool
+) -> FloatArray:
+    """Bound the share that survives each bin from above. `margins` cover either count's noise."""
+    sizes = np.maximum(exposed - margins, 1.0)
+    counts = np.minimum(np.maximum(survivors, 0.0) + margins, sizes)
+    if sampling_error:
+        return estimate_proportions(counts, sizes, 0.0, 0.0, True).high
+    return counts / sizes

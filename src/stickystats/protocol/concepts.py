@@ -26,3 +26,4 @@ class Concept(msgspec.Struct, frozen=True):
 class ConceptList(msgspec.Struct, frozen=True):
     concepts: list[Concept]
     has_vocabulary: bool
+    systems: list[str] = []  # Those that the vocabulary has.

@@ -6,7 +6,7 @@ values that the sites signed.
 """
 
 from base64 import b64encode
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
 from itertools import chain
@@ -33,8 +33,9 @@ from stickystats.protocol.results import (
     render_small_results,
 )
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.protocol.seal import InvalidReply, get_signed_message, split_signed_values
-from stickystats.protocol.signatures import verify_signatures
+from stickystats.protocol.signature_tables import verify_with_tables
+from stickystats.protocol.signatures import SignedMessage, verify_signatures
+from stickystats.protocol.signed_values import InvalidReply, get_signed_message, split_signed_values
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.query.statistics.codec import decode_without_filter
 from stickystats.query.statistics.model import Statistic
@@ -111,7 +112,9 @@ def assemble_document(job: AssemblyJob, thread_count: int = 1) -> bytes:
     plans = [plan_definition(item, len(job.snapshots)) for item in job.definitions]
     value_count = sum(plan.statistic.word_count for plan in plans)
     opened = split_signed_values(job.roster, job.signed_values, value_count, thread_count)
-    with render_signed_document(release, plans, *opened, thread_count) as fragments:
+    with render_signed_document(
+        release, plans, *opened, thread_count, verify_with_tables
+    ) as fragments:
         is_large = value_count * len(job.snapshots) >= _MIN_STREAMED_VALUES
         stored = compress_fragments(fragments, thread_count if is_large else 1)
     return stored
@@ -153,6 +156,7 @@ def render_signed_document(
     signatures: Sequence[bytes],
     matrix: IntArray,
     thread_count: int = 1,
+    verify: Callable[[Sequence[SignedMessage]], list[bool]] = verify_signatures,
 ) -> Iterator[Iterator[bytes]]:
     """Yield the JSON in fragments, and verify the signatures of `matrix`'s rows.
 
@@ -165,7 +169,7 @@ def render_signed_document(
         groups = map_in_threads(get_messages, split_sites(*matrix.shape), site_thread_count)
         keys = [member.signing_key for member in release.roster.members]
         items = zip(signatures, chain.from_iterable(groups), keys, strict=True)
-        return verify_signatures(list(items), thread_count)
+        return verify(list(items))
 
     get_results = start_task(verify_sites, is_background=site_thread_count > 1)
     statistics = [plan.statistic for plan in plans]

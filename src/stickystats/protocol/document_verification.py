@@ -20,7 +20,7 @@ from stickystats.protocol.document import (
 )
 from stickystats.protocol.results import IntArray, decode_integers, plan_result
 from stickystats.protocol.roster import Roster
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.model import Statistic

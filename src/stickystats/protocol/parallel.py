@@ -8,7 +8,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 MAX_THREAD_COUNT = 8
-# Decryption, hashing and verification take the GIL once per site. More threads would queue for it.
+# Decryption and hashing take the GIL once per site. More threads would queue for it.
 MAX_SITE_THREAD_COUNT = 3
 # Large enough that a task outlasts a thread's wake-up, and small enough to balance the threads.
 VALUES_PER_TASK = 200_000

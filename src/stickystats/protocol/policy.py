@@ -7,6 +7,7 @@ from typing import Protocol
 from msgspec.structs import asdict
 
 from stickystats.privacy.amounts import Unit, format_amount, parse_amount
+from stickystats.protocol.analyst_names import get_name_key, get_name_keys
 from stickystats.protocol.messages import Policy, Refusal
 from stickystats.protocol.roster import Roster
 
@@ -25,12 +26,26 @@ class Draw(Protocol):
 
 def get_policy_fields(policy: Policy) -> dict[str, object]:
     """Return the settings by name, as JSON values."""
-    roster_id = policy.pooled_roster_id
-    return asdict(policy) | {"pooled_roster_id": roster_id and roster_id.hex()}
+    fields = asdict(policy).items()
+    return {name: value.hex() if isinstance(value, bytes) else value for name, value in fields}
 
 
-def check_requester(policy: Policy, analyst: str, purpose: str) -> Refusal | None:
-    if analyst in policy.blocked_analysts:
+def list_policy_roster_ids(policy: Policy) -> list[bytes]:
+    """Return the rosters that a restore of `policy` needs."""
+    return list(filter(None, (policy.pooled_roster_id, policy.approved_roster_id)))
+
+
+def _is_blocked(analyst: str, blocked_names: tuple[str, ...], rules_version: int) -> bool:
+    """Entries of version 0.6.0 and earlier replay with an exact comparison."""
+    if rules_version < 2:
+        return analyst in blocked_names
+    return get_name_key(analyst) in get_name_keys(blocked_names)
+
+
+def check_requester(
+    policy: Policy, analyst: str, purpose: str, rules_version: int
+) -> Refusal | None:
+    if policy.blocked_analysts and _is_blocked(analyst, policy.blocked_analysts, rules_version):
         return Refusal("site_policy", f"{BLOCKED_DETAIL} {analyst}")
     if policy.requires_purpose and not purpose.strip():
         return Refusal("site_policy", PURPOSE_DETAIL)
@@ -46,7 +61,7 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     """Check the limits that do not depend on earlier spending."""
     if policy.is_paused:
         return Refusal("site_policy", "the steward has paused releases")
-    for draw in draws:
+    for draw in draws if policy.forbidden_columns or policy.statistic_cap is not None else ():
         for column in draw.columns:
             if column in policy.forbidden_columns:
                 return Refusal("site_policy", f"the steward forbids column {column}")
@@ -58,13 +73,14 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     return None
 
 
-def check_missing_tables(
-    snapshot: str, missing_tables: Sequence[str], draws: Iterable[Draw]
+def check_missing_inputs(
+    snapshot: str, missing_inputs: Sequence[str], draws: Iterable[Draw]
 ) -> Refusal | None:
-    """Refuse draws that read a table which the snapshot lacks: they would count no event."""
-    for draw in draws if missing_tables else ():
-        if names := [name for name in missing_tables if name in draw.columns]:
-            detail = f"snapshot {snapshot} was published without the event table {names[0]}"
+    """Refuse draws that read a table or "table.column" which the snapshot lacks."""
+    for draw in draws if missing_inputs else ():
+        if names := [name for name in missing_inputs if name in draw.columns]:
+            kind = "column" if "." in names[0] else "event table"
+            detail = f"snapshot {snapshot} was published without the {kind} {names[0]}"
             return Refusal("site_policy", detail)
     return None
 

@@ -19,6 +19,7 @@ from stickystats.protocol.messages import (
     Number,
     RestrictedIds,
     SchemaRange,
+    SignedPayers,
     Text,
     UsedNetwork,
 )
@@ -111,6 +112,7 @@ class CommitRecord(Message, frozen=True):
     restricted_ids: RestrictedIds
     analyst: Name
     purpose: Text
+    payers: SignedPayers  # Of its draws that a restore has charged.
 
 
 class CommittedRelease(Message, frozen=True):

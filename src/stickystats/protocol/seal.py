@@ -18,7 +18,7 @@ the coordinator asks for. A signature always covers the int64 values.
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from hashlib import blake2s, sha256
+from hashlib import blake2s
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
@@ -30,29 +30,20 @@ from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 from numpy.typing import NDArray
 
 from stickystats.protocol.keys import SiteKeys, get_member, select_roster_keys
-from stickystats.protocol.packing import encode_reply_values, unpack_rows
-from stickystats.protocol.parallel import map_in_threads, split_sites
+from stickystats.protocol.packing import encode_reply_values
 from stickystats.protocol.roster import Member, Roster, get_roster_id
+from stickystats.protocol.signed_values import (
+    SIGNATURE_SIZE_BYTES,
+    Buffer,
+    InvalidReply,
+    get_signed_message,
+)
 from stickystats.query.identity import hash_fields
 
 SHARE_SIZE_BYTES = 16
-SIGNATURE_SIZE_BYTES = 64
 SIGNATURES_PER_PART = 2048  # Of all sites: 2 releases at 1,000 sites, and 51 at 40.
 _TAG_SIZE_BYTES = 16
 _SIZE_TYPE = np.dtype("<u4")
-
-Buffer = bytes | memoryview
-
-
-class InvalidReply(ValueError):
-    """A set of replies that does not open. `sites` names the sites to ask again."""
-
-    def __init__(self, message: str, sites: Sequence[str]) -> None:
-        super().__init__(message)
-        self.sites = list(sites)
-
-    def __reduce__(self) -> tuple[type["InvalidReply"], tuple[str, list[str]]]:
-        return InvalidReply, (str(self), self.sites)
 
 
 class SiteValues(NamedTuple):
@@ -137,20 +128,6 @@ def split_parts(ciphertext: Buffer, part_count: int) -> list[Buffer]:
     return [*parts, ciphertext[end:]]
 
 
-def get_signed_message(
-    release_id: bytes, site_name: str, snapshot: str, as_of: str | None, values: Buffer
-) -> bytes:
-    """Return the message that a site signs for its `values` (little-endian int64) in a release."""
-    return hash_fields(
-        "site-values",
-        release_id,
-        site_name.encode(),
-        snapshot.encode(),
-        b"" if as_of is None else b"\x01" + as_of.encode(),
-        sha256(values).digest(),
-    )
-
-
 def get_reply_size(site_count: int, value_count: int, release_count: int = 1) -> int:
     """Return the size in bytes of a sealed reply that holds `value_count` int64 values in all."""
     release_bytes = release_count * (_SIZE_TYPE.itemsize + SIGNATURE_SIZE_BYTES)
@@ -222,27 +199,6 @@ def combine_shares(replies: Iterable[Buffer], site_count: int) -> NDArray[np.uin
         if len(reply) >= len(combined_shares):
             combined_shares ^= np.frombuffer(reply, np.uint8, len(combined_shares))
     return combined_shares
-
-
-def split_signed_values(
-    roster: Roster, signed_values: Buffer, value_count: int, thread_count: int = 1
-) -> tuple[list[bytes], NDArray[np.int64]]:
-    """Return the sites' signatures, which the caller verifies, and one row of values per site."""
-    rows = np.frombuffer(signed_values, np.uint8).reshape(len(roster.members), -1)
-    signatures = [row.tobytes() for row in rows[:, :SIGNATURE_SIZE_BYTES]]
-    encoded = rows[:, SIGNATURE_SIZE_BYTES:]
-    if encoded.shape[1] == 8 * value_count:
-        return signatures, encoded.copy().view("<i8")
-    matrix = np.empty((len(rows), value_count), np.int64)
-
-    def unpack_sites(sites: slice) -> None:
-        row_count = unpack_rows(encoded[sites].copy(), matrix[sites], sites.stop - sites.start)
-        if names := roster.site_names[sites][row_count:]:
-            reason = f"{encoded.shape[1]} bytes do not hold value_count={value_count} values"
-            raise InvalidReply(f"{names[0]}: {reason}", names[:1])
-
-    map_in_threads(unpack_sites, split_sites(*matrix.shape), thread_count)
-    return signatures, matrix
 
 
 def _check_agreement(site_names: list[str], sizes: Sequence[int | bytes]) -> None:

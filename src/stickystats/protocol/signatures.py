@@ -5,17 +5,14 @@ from collections.abc import Sequence
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
-from stickystats.protocol.parallel import MAX_SITE_THREAD_COUNT, map_in_threads
-
-_Item = tuple[bytes, bytes, bytes]
+SignedMessage = tuple[bytes, bytes, bytes]  # The signature, the message and the public key.
 
 
-def verify_signatures(items: Sequence[_Item], thread_count: int = 1) -> list[bool]:
-    """Return whether each (signature, message, public key) is valid."""
-    return map_in_threads(_verify_signature, items, min(thread_count, MAX_SITE_THREAD_COUNT))
+def verify_signatures(items: Sequence[SignedMessage]) -> list[bool]:
+    return list(map(_verify_signature, items))
 
 
-def _verify_signature(item: _Item) -> bool:
+def _verify_signature(item: SignedMessage) -> bool:
     signature, message, key = item
     try:
         VerifyKey(key).verify(message, signature)

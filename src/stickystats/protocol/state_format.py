@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT, remove_obsolete_fields
+from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT, convert_legacy_state
 
 State = TypeVar("State")
 
@@ -25,5 +25,5 @@ def decode_state(encoded: bytes, state_type: type[State]) -> State:
             f"formats up to {STATE_FORMAT}; upgrade stickystats"
         )
     if encoded[0] <= LAST_LEGACY_STATE_FORMAT:
-        return msgspec.json.decode(remove_obsolete_fields(encoded[1:], state_type), type=state_type)
+        return msgspec.json.decode(convert_legacy_state(encoded[1:], state_type), type=state_type)
     return msgspec.json.decode(memoryview(encoded)[1:], type=state_type)

@@ -24,8 +24,16 @@ def hash_fields(label: str, *fields: bytes) -> bytes:
 @lru_cache(maxsize=64)
 def _hash_label(label: str, *fields: bytes) -> "HASH":
     """A copy of a hash state costs less than a new one, which looks the algorithm up."""
-    parts = (_VERSION_PREFIX, label.encode(), *fields)
-    return sha256(b"".join([_encode_length(len(part)) + part for part in parts]))
+    return sha256(encode_prefix(label, *fields))
+
+
+def encode_prefix(label: str, *fields: bytes) -> bytes:
+    """Return what `hash_fields` hashes. Further fields can be appended with `encode_fields`."""
+    return encode_fields(_VERSION_PREFIX, label.encode(), *fields)
+
+
+def encode_fields(*fields: bytes) -> bytes:
+    return b"".join([_encode_length(len(field)) + field for field in fields])
 
 
 def get_statistic_id(definition: bytes) -> bytes:

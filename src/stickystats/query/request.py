@@ -314,7 +314,7 @@ class _Canonicalizer:
             return statistic.cost
         if self._pooling is None:
             raise InvalidRequest("`margin` needs the unit and site count of a network snapshot")
-        unit, site_count = self._pooling[:2]
+        unit, site_count = self._pooling.unit, (self._mechanism or self._pooling).site_count
         if self._mechanism and (pricing := self._pooling.inherited_pricing):
             mechanism = PooledMechanism(self._mechanism.snapshot, *pricing)
             statistic = msgspec.structs.replace(statistic, pooled=mechanism)

@@ -8,7 +8,7 @@ import ipaddress
 import os
 import tomllib
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 from urllib.parse import unquote, urlsplit
 
 import msgspec
@@ -51,6 +51,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     authority_file: Path
     genesis_file: Path
     listen_host: str | None = None  # The interface to bind, if it is not the advertised host.
+    listen_addresses: dict[str, str] = {}  # By advertised address: what to bind in its place.
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
     # Sites only.
@@ -58,6 +59,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     coordinator_authority_file: Path | None = None
     keys_file: Path | None = None
     fault_rate: float = 0.0
+    store_memory_mib: Annotated[int, msgspec.Meta(gt=0)] | None = None
     proxy: str | None = None  # "http://[user:password@]host:port" of an HTTP CONNECT proxy.
 
     # Coordinators only. The API uses TLS if and only if `api_certificate_file` is set.
@@ -78,7 +80,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise ValueError(f"fault_rate must be in [0, 1], got {self.fault_rate}")
         if missing := [name for name in _ROLE_FIELDS[self.role] if getattr(self, name) is None]:
             raise ValueError(f"role {self.role!r} requires {', '.join(missing)}")
-        listen_addresses = filter(None, (self.site_address, self.api_address))
+        listen_addresses = filter(
+            None, (self.site_address, self.api_address, *self.listen_addresses.values())
+        )
         for address in (*self.peers.values(), *self.coordinators.values(), *listen_addresses):
             parse_address(address)
         check_proxy(self.proxy)
@@ -90,6 +94,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def get_bind_address(self, address: str) -> tuple[str, int]:
         """Return the (host, port) to listen on for the advertised `address`."""
+        if address in self.listen_addresses:
+            return parse_address(self.listen_addresses[address])
         host, port = parse_address(address)
         return self.listen_host or host, port
 

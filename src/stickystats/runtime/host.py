@@ -13,7 +13,6 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from stickystats.consensus.disk import DiskJob, get_first_revision
 from stickystats.consensus.errors import (
     DamagedState,
     DivergedState,
@@ -23,6 +22,7 @@ from stickystats.consensus.errors import (
 from stickystats.consensus.interface import Application, Group, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.disk import DiskJob, get_first_revision
 from stickystats.filesystem.presence import is_present
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.dispute_marker import DisputeMarker

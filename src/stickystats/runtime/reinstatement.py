@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.consensus.segments import decode_batches
+from stickystats.consensus.storage.segments import decode_batches
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.presence import is_present
 from stickystats.runtime.files import copy_private_file

@@ -55,7 +55,7 @@ def _get_name(number: int) -> str:
 
 
 class SegmentFiles:
-    """Implements `consensus.disk.Segments`."""
+    """Implements `consensus.storage.disk.Segments`."""
 
     def __init__(self, directory: Path, damaged_directory: Path) -> None:
         create_directory(directory)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from stickystats.consensus.probes import Readings
+from stickystats.consensus.leadership.probes import Readings
 from stickystats.runtime.net.connection import Connection, SegmentCounts
 
 LOAD_WINDOW_S = 0.1

@@ -7,8 +7,8 @@ from contextlib import ExitStack
 from queue import Empty, SimpleQueue
 from typing import Any
 
-from stickystats.consensus.disk import Disk, DiskJob
 from stickystats.consensus.errors import DamagedState
+from stickystats.consensus.storage.disk import Disk, DiskJob
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.files import lock_directory
 from stickystats.runtime.memory import trim_heap

@@ -8,7 +8,7 @@ MAX_WITNESS_BYTES = 4096
 
 
 class WitnessFile:
-    """Implements `consensus.disk.Witness`.
+    """Implements `consensus.storage.disk.Witness`.
 
     `identity` names the disk that the witness describes. A witness left by a copy of the cluster,
     or by an earlier cluster at the same path, has another identity and reads as missing.

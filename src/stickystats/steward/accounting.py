@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from stickystats.privacy.amounts import format_amount, parse_cost
-from stickystats.site.server.history_server import GetLocalState
+from stickystats.site.server.steward.history_server import GetLocalState
 from stickystats.site.state.commands import AccountForLostTime
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 

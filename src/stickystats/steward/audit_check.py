@@ -13,7 +13,12 @@ from typing import NamedTuple
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import DECODE_ERRORS
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.audit_server import AuditHead, GetAuditHead, ReadAudit, StoredEvent
+from stickystats.site.server.steward.audit_server import (
+    AuditHead,
+    GetAuditHead,
+    ReadAudit,
+    StoredEvent,
+)
 from stickystats.site.state.audit import HASH_SIZE_BYTES, decode_audit_event, get_chain_hash
 from stickystats.steward.audit_report import get_charge, iterate_events
 from stickystats.steward.client import StewardClient

@@ -11,7 +11,7 @@ from stickystats.protocol.times import format_time
 from stickystats.query.identity import list_drawn_ids
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic
-from stickystats.site.server.audit_server import (
+from stickystats.site.server.steward.audit_server import (
     GetAuditHead,
     ReadAudit,
     ReadReleasedValues,

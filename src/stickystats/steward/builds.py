@@ -15,8 +15,8 @@ from pathlib import Path
 
 from stickystats.filesystem.durability import sync_path
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.builds import BUILD_DIRECTORY_PREFIX, list_local_builds
 from stickystats.site.server.methods import Build, RecordBuild, WaitForEvent
+from stickystats.site.server.storage.builds import BUILD_DIRECTORY_PREFIX, list_local_builds
 from stickystats.site.state.commands import AnnounceBuild
 from stickystats.steward.client import StewardClient
 

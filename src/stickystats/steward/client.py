@@ -20,19 +20,20 @@ from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.config import ConfigError, load_group_config, parse_address
 from stickystats.runtime.net.rpc import GroupClient, RpcError, RpcUnavailable
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server import methods, unconfirmed_changes
-from stickystats.site.server.drift import CHECK_TIMEOUT_S
-from stickystats.site.server.history_server import (
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server import methods
+from stickystats.site.server.methods import LedgerEntry, Request, ResponseT, call_method
+from stickystats.site.server.sources.source_routes import CHECK_TIMEOUT_S
+from stickystats.site.server.steward import unconfirmed_changes
+from stickystats.site.server.steward.history_server import (
     ROLLBACK_MESSAGE,
     CheckPositions,
     GetEvent,
     GetLocalState,
 )
-from stickystats.site.server.methods import LedgerEntry, Request, ResponseT, call_method
-from stickystats.site.server.transfer import UploadCallback, upload_to_majority
+from stickystats.site.server.storage.transfer import UploadCallback, upload_to_majority
 from stickystats.site.state import commands
-from stickystats.site.state.offers import Approval
+from stickystats.site.state.steward.offers import Approval
 
 DEFAULT_TIMEOUT_S = 30.0
 LEADER_CALL_TIMEOUT_S = 4.0

@@ -5,8 +5,8 @@ from collections.abc import Collection
 from pathlib import Path
 
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.builds import UNKNOWN_BUILDS, list_local_builds
 from stickystats.site.server.methods import Build, EraseRetiredStores, ListBuilds
+from stickystats.site.server.storage.builds import UNKNOWN_BUILDS, list_local_builds
 from stickystats.steward.builds import erase_build, forget_build
 from stickystats.steward.client import StewardClient
 

@@ -16,14 +16,13 @@ import msgspec
 from stickystats.privacy.amounts import Cost, format_amount
 from stickystats.query.schema.model import decode_schema
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server import methods
 from stickystats.site.server.methods import DatasetStatus, LedgerEntry
-from stickystats.site.server.store_sync import LIST_TIMEOUT_S
-from stickystats.site.server.transfer import UploadCallback
+from stickystats.site.server.storage.transfer import UploadCallback
 from stickystats.site.state import commands
-from stickystats.site.state.administration import OVERTAKEN_PUBLICATION, check_snapshot_id
-from stickystats.site.state.offers import Approval
+from stickystats.site.state.steward.administration import OVERTAKEN_PUBLICATION, check_snapshot_id
+from stickystats.site.state.steward.offers import Approval
 from stickystats.steward.builds import create_build_directory
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
@@ -131,7 +130,7 @@ def publish_snapshot(
             source_reports,
             is_unwatched,
             expected_snapshot=status.current_snapshot or "",
-            missing_tables=report.missing_tables,
+            missing_inputs=report.missing_inputs,
         )
         event_number = _submit_publication(client, command, check_refresh)
         erase_failures = erase_retired_rows(client, Path(site_directory)) if retire_previous else {}
@@ -239,10 +238,10 @@ def _is_repair(client: StewardClient, status: DatasetStatus, key: StoreKey) -> b
 
 def _has_intact_store(client: StewardClient, key: StoreKey) -> bool:
     """Return whether a replica verifies the store within LIST_TIMEOUT_S, and would scan it."""
-    listings = client.call_replicas(methods.ListStoreFiles(key), LIST_TIMEOUT_S)
+    listings = client.call_replicas(methods.ListStoreFiles(key), methods.LIST_TIMEOUT_S)
     holders = [name for name, files in listings.items() if isinstance(files, dict) and files]
     request = methods.CanServeStore(key, ignores_other_stores=True)
-    answers = client.call_replicas(request, LIST_TIMEOUT_S) if holders else {}
+    answers = client.call_replicas(request, methods.LIST_TIMEOUT_S) if holders else {}
     return any(answers[name] is True for name in holders)
 
 

@@ -20,8 +20,8 @@ from stickystats.protocol.messages import (
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_draw_id, list_drawn_ids
 from stickystats.query.statistics.pricing import get_definition_cost
-from stickystats.site.server.audit_server import GetAuditHead
-from stickystats.site.server.history_server import GetLocalState, LocalState, ReadHistory
+from stickystats.site.server.steward.audit_server import GetAuditHead
+from stickystats.site.server.steward.history_server import GetLocalState, LocalState, ReadHistory
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge
 from stickystats.steward.audit_report import REQUEST_KINDS, iterate_events
@@ -48,7 +48,10 @@ class Difference(NamedTuple):
 def _create_charges(entry: ChargedStatistics, draws: list[Difference]) -> RestoreCharges:
     charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
     restricted_ids = tuple(draw.restricted_id for draw in draws if entry.restricted_ids)
-    return RestoreCharges(entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids)
+    payers = {it.draw_id: entry.payers[it.draw_id] for it in draws if it.draw_id in entry.payers}
+    return RestoreCharges(
+        entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids, payers=payers
+    )
 
 
 class Comparison:
@@ -163,7 +166,10 @@ class Comparison:
             for entry in page.charges:
                 draws = list(self._derive_draws(entry, "open"))
                 open_attempts[entry.attempt] = replace(
-                    _create_charges(entry, draws), origin=entry.origin, roster_id=entry.roster_id
+                    _create_charges(entry, draws),
+                    origin=entry.origin,
+                    roster_id=entry.roster_id,
+                    decision=entry.decision,
                 )
                 yield from draws
         for page in self._read_pages("catalogue", self._catalogue_cursor):

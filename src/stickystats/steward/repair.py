@@ -4,7 +4,7 @@ import secrets
 import time
 
 from stickystats.protocol.repair_messages import POLL_INTERVAL_S, RepairReport
-from stickystats.site.server.history_server import ReadHistory
+from stickystats.site.server.steward.history_server import ReadHistory
 from stickystats.steward.client import StewardClient
 
 

@@ -13,14 +13,14 @@ from stickystats.protocol.messages import (
     SiteEvent,
     encode,
 )
-from stickystats.protocol.policy import get_policy_fields
+from stickystats.protocol.policy import get_policy_fields, list_policy_roster_ids
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.schema.model import decode_schema, is_schema_subset
-from stickystats.site.server.builds import UNKNOWN_BUILDS
-from stickystats.site.server.history_server import GetLocalState
+from stickystats.site.server.steward.history_server import GetLocalState
+from stickystats.site.server.storage.builds import UNKNOWN_BUILDS
 from stickystats.site.state import commands
-from stickystats.site.state.restore import group_views, merge_snapshots
-from stickystats.site.state.settings import merge_settings
+from stickystats.site.state.recovery.restore import group_views, merge_snapshots
+from stickystats.site.state.recovery.settings import merge_settings
 from stickystats.steward.builds import record_build
 from stickystats.steward.client import StewardClient
 from stickystats.steward.reconciliation import Comparison, Source
@@ -61,6 +61,8 @@ class RestorePlan:
         self._comparison = comparison
         self._lost_events = lost_events
         self._approvals: list[commands.StewardCommand] = []
+        self._schema_counts = {name: len(it) for name, it in comparison.local.schemas.items()}
+        self._roster_ids: list[bytes] = []  # With `_schema_counts`: what `_approvals` must leave.
         self._position = comparison.local.missing_position
         used_names = {*comparison.local.views, *comparison.sum_differences("coordinator")}
         # Without a roster or a charge, only an approval is lost, and its offer is gone too.
@@ -112,6 +114,9 @@ class RestorePlan:
                 self._comparison.remote.closed_ranges,
                 unconfirmed_views=tuple(self._unconfirmed_views),
                 superseded_attempts=self._comparison.remote.superseded_attempts,
+                rollback_id=self._comparison.remote.rollback_id,
+                expected_roster_ids=tuple(self._roster_ids),
+                expected_schema_counts={name: self._schema_counts[name] for name in self._views},
             )
             event_number = client.submit_command(resume)
         elif self._lost_events:
@@ -167,7 +172,9 @@ class RestorePlan:
         pinned_ids = local.views[name].roster_ids if name in local.views else ()
         rosters = [roster for roster in offer.rosters if get_roster_id(roster) not in pinned_ids]
         schemas = offer.schemas[: view.schema_count]
+        self._roster_ids += map(get_roster_id, offer.rosters)
         if name not in local.views:
+            self._schema_counts[name] = len(schemas)
             if not rosters:
                 raise ValueError(f"the coordinator has no roster of dataset {name!r} for this site")
             self._approvals.append(
@@ -179,7 +186,8 @@ class RestorePlan:
         elif lost_schemas := _list_lost_schemas(local.schemas[name], schemas):
             retained_count = len(local.schemas[name])
             self._approvals.append(commands.ApproveSchemas(name, lost_schemas, retained_count))
-            yield f"approve schema version {retained_count + len(lost_schemas)}"
+            self._schema_counts[name] += len(lost_schemas)
+            yield f"approve schema version {self._schema_counts[name]}"
         for roster in rosters:
             self._approvals.append(commands.PinRoster(name, roster, is_restored=True))
             sites = ", ".join(roster.site_names)
@@ -192,9 +200,10 @@ class RestorePlan:
         if name in self._comparison.local.unaccounted_datasets:
             lost_views = [replace(view, settings_signature=b"") for view in lost_views]
         merged = merge_settings(local, lost_views)
-        # The signed policy names this roster by its digest, so the steward has approved it.
-        if roster := self._comparison.rosters.get(merged.policy.pooled_roster_id or b""):
-            self._approvals.append(commands.RestoreReleases((), (roster,)))
+        # The signed policy names these rosters by digest, so the steward has approved them.
+        for roster_id in list_policy_roster_ids(merged.policy):
+            if roster := self._comparison.rosters.get(roster_id):
+                self._approvals.append(commands.RestoreReleases((), (roster,)))
         yield from _describe_settings(local, merged, latest)
         for view in lost_views:
             yield from _describe_snapshots(local, view)

@@ -6,14 +6,14 @@ from collections.abc import Sequence
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
-from stickystats.site.commit.source_holders import merge_report
+from stickystats.site.commit.sources.source_holders import merge_report
 from stickystats.steward.client import StewardClient
 
 RETRY_INTERVAL_S = 0.25
 
 
 class UnreadableSources(RpcError):
-    """Every replica has answered, and none can read all source files."""
+    """The replicas cannot read the source files, so would not notice a change."""
 
 
 def check_sources(
@@ -34,6 +34,7 @@ def check_sources(
                     "nothing was published"
                 )
         if any(result.has_all_sources() for result in results.values()):
+            _check_shared_hosts(results, sources)
             by_host = {
                 it.host: it for it in sorted(results.values(), key=SourceReport.has_all_sources)
             }
@@ -51,6 +52,18 @@ def check_sources(
             )
         time.sleep(RETRY_INTERVAL_S)
     return ()
+
+
+def _check_shared_hosts(results: dict[str, SourceReport], sources: Sequence[SourceFile]) -> None:
+    """A site asks one replica per host, which would take files that it lacks for deleted."""
+    holders = {result.host: name for name, result in results.items() if result.has_all_sources()}
+    for name, result in results.items():
+        if result.host in holders and SourceState.ABSENT in result.states:
+            raise UnreadableSources(
+                f"{holders[result.host]} and {name} share the host {result.host}, but only the "
+                f"first can read the source files ({name}: {_describe_result(result, sources)}); "
+                "nothing was published. Mount the files for both, or give each its own address"
+            )
 
 
 def _describe_result(result: SourceReport | None, sources: Sequence[SourceFile]) -> str:

@@ -28,7 +28,7 @@ def add_unknown_codes(client: StewardClient, schema: Schema, report: "LoadReport
             unknown_codes = {
                 it.name: _list_unknown_codes(client, schema.vocabulary, system, [*counts[it.name]])
                 for it in table.columns
-                if (system := get_vocabulary_system(it))
+                if it.name in counts and (system := get_vocabulary_system(it))
             }
             events[table.name] = replace(events[table.name], unknown_codes=unknown_codes)
     except RpcError as error:

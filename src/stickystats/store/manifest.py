@@ -1,11 +1,16 @@
 """A store's manifest: its schema, fingerprint and file checksums."""
 
 import hashlib
+import os
+from collections.abc import Mapping, Sequence
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.query.schema.model import Schema, decode_schema, encode_schema
+from stickystats.store.parallel import map_in_order
 from stickystats.store.source_files import FileMonitor, StatSignature, hash_file
 
 STORE_FORMAT = 4
@@ -13,7 +18,11 @@ MIN_STORE_FORMAT = 2  # build/migration.py rewrites the older formats.
 # No checksum covers the format number. Later formats start here, so that one damaged byte of an
 # existing manifest cannot name one.
 MIN_FUTURE_STORE_FORMAT = 10
+EVENT_LAYOUT_VERSION = 2  # Increase it with every change to the bytes of events/layout.py.
 MANIFEST_NAME = "manifest.json"
+MAX_PART_BYTES = 64 << 20
+HASH_THREAD_COUNT = 3  # A replica of 4 cores keeps one for its requests.
+_READ_SIZE_BYTES = 1 << 20
 
 
 class DamagedStore(Exception):
@@ -32,9 +41,22 @@ class MigrationPending(Exception):
         self.size_bytes = size_bytes  # What the new file is known to need.
 
 
-class StoreFile(msgspec.Struct, frozen=True):
-    size_bytes: int
+class FilePart(msgspec.Struct, frozen=True, array_like=True):
+    """A range of bytes that a replica can load and verify by itself."""
+
+    start: int
+    stop: int
     checksum: bytes  # SHA-256
+    table: str = ""  # The event table that it belongs to, if any.
+
+
+class StoreFile(msgspec.Struct, frozen=True, omit_defaults=True):
+    size_bytes: int
+    checksum: bytes  # SHA-256 of the file, or of the checksums of `parts`, which threads can share.
+    parts: tuple[FilePart, ...] = ()  # They cover the file in order, if it has event tables.
+
+    def list_parts(self) -> tuple[FilePart, ...]:
+        return self.parts or (FilePart(0, self.size_bytes, self.checksum),)
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -61,6 +83,7 @@ class _Content(msgspec.Struct, omit_defaults=True):
     fingerprint: bytes
     files: dict[str, StoreFile]
     limits_row_codes: bool = False
+    event_layout_version: int = 0  # Only if the schema has event tables.
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
@@ -72,6 +95,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
             manifest.fingerprint,
             manifest.files,
             manifest.limits_row_codes,
+            EVENT_LAYOUT_VERSION if manifest.schema.tables else 0,
         )
     )
     checksum = hashlib.sha256(content).hexdigest()
@@ -93,6 +117,11 @@ def decode_manifest(data: bytes) -> Manifest:
         schema = decode_schema(bytes(content.schema))
     except ValueError as error:
         raise DamagedStore(f"{MANIFEST_NAME} is malformed: {error}") from error
+    if schema.tables and (version := content.event_layout_version) != EVENT_LAYOUT_VERSION:
+        raise (UnsupportedStore if version > EVENT_LAYOUT_VERSION else DamagedStore)(
+            f"the store has event layout version {version}, and this version of stickystats reads "
+            f"version {EVENT_LAYOUT_VERSION}"
+        )
     for name in content.files:
         if Path(name).name != name or name in ("", "..", MANIFEST_NAME):
             raise DamagedStore(f"{MANIFEST_NAME} lists the invalid file name {name!r}")
@@ -119,13 +148,15 @@ def write_manifest(
     row_count: int,
     fingerprint: bytes,
     limits_row_codes: bool = False,
+    table_ranges: Mapping[str, range] | None = None,
+    thread_count: int = HASH_THREAD_COUNT,
 ) -> Manifest:
     """Checksum the files in `directory` and add the manifest.
 
     Nothing is synced: each replica syncs its own copy, and a sync of this one would stall its log.
     """
     files = {
-        path.name: StoreFile(path.stat().st_size, hash_file(path))
+        path.name: _describe_file(path, table_ranges, thread_count)
         for path in sorted(directory.iterdir())
     }
     manifest = Manifest(STORE_FORMAT, schema, row_count, fingerprint, files, limits_row_codes)
@@ -135,13 +166,54 @@ def write_manifest(
     return manifest
 
 
+def _describe_file(
+    path: Path, table_ranges: Mapping[str, range] | None, thread_count: int
+) -> StoreFile:
+    size_bytes = path.stat().st_size
+    if not table_ranges:
+        return StoreFile(size_bytes, hash_file(path))
+    bounds = {0, size_bytes}.union(*[(it.start, it.stop) for it in table_ranges.values()])
+    parts = [
+        FilePart(start, min(start + MAX_PART_BYTES, stop), b"", table)
+        for first, stop in pairwise(sorted(bounds))
+        for table in [next((name for name, it in table_ranges.items() if first in it), "")]
+        for start in range(first, stop, MAX_PART_BYTES)
+    ]
+    parts = _hash_parts(path, parts, thread_count)
+    return StoreFile(size_bytes, _combine_checksums(parts), tuple(parts))
+
+
+def _hash_parts(path: Path, parts: Sequence[FilePart], thread_count: int) -> list[FilePart]:
+    """Return `parts` with the checksums of the file's present bytes."""
+
+    def hash_part(part: FilePart) -> FilePart:
+        digest = hashlib.sha256()
+        for start in range(part.start, part.stop, _READ_SIZE_BYTES):
+            digest.update(os.pread(file.fileno(), min(_READ_SIZE_BYTES, part.stop - start), start))
+        return replace(part, checksum=digest.digest())
+
+    with path.open("rb") as file:
+        return list(map_in_order(hash_part, parts, thread_count))
+
+
+def _combine_checksums(parts: Sequence[FilePart]) -> bytes:
+    return hashlib.sha256(b"".join(part.checksum for part in parts)).digest()
+
+
+def _create_monitor(path: Path, file: StoreFile) -> FileMonitor:
+    def hash_parts() -> bytes:
+        return _combine_checksums(_hash_parts(path, file.parts, HASH_THREAD_COUNT))
+
+    compute_digest = hash_parts if file.parts else None
+    return FileMonitor(path, file.size_bytes, file.checksum, compute_digest=compute_digest)
+
+
 class StoreMonitor:
     """Verifies a store's checksums at the first check, and again when `stat` shows a change."""
 
     def __init__(self, directory: Path, manifest: Manifest) -> None:
         self._monitors = {
-            name: FileMonitor(directory / name, file.size_bytes, file.checksum)
-            for name, file in manifest.files.items()
+            name: _create_monitor(directory / name, file) for name, file in manifest.files.items()
         }
 
     def verify_files(self) -> int:

@@ -17,6 +17,7 @@ from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
 from stickystats.store.mounts import MountTable
+from stickystats.store.parallel import map_in_order
 from stickystats.store.source_listing import (
     find_new_file,
     list_data_files,
@@ -30,6 +31,7 @@ AUDIT_CORE_SHARE = 0.002  # Spent on hashing files that look unchanged.
 # A write sets the timestamps when it begins, and a reader cannot wait for one with O_DIRECT.
 MAX_DIRECT_WRITE_NS = 60 * 10**9
 _READ_SIZE_BYTES = 1 << 18
+_HASH_THREAD_COUNT = 4
 
 StatSignature = tuple[int, int, int, int, int]
 VerifiedFiles = dict[str, tuple[bytes, StatSignature]]  # By path: a digest, and when it held.
@@ -57,11 +59,15 @@ def describe_sources(paths: Iterable[Path], patterns: Iterable[str] = ()) -> lis
     absolute_paths = [Path(remove_parent_references(str(Path(it).absolute()))) for it in paths]
     patterns = map(remove_parent_references, patterns)
     data_files = dict.fromkeys(list_data_files(absolute_paths))
-    files = [SourceFile(str(path), path.stat().st_size, hash_file(path)) for path in data_files]
+    files = list(map_in_order(_describe_file, data_files, _HASH_THREAD_COUNT))
     for path in filter(Path.is_dir, absolute_paths):
         file_ids = list_skipped_file_ids(path)
         files.append(SourceFile(str(path), 0, b"", True, "complete", file_ids))
     return files + [SourceFile(pattern, 0, b"", True, "pattern") for pattern in patterns]
+
+
+def _describe_file(path: Path) -> SourceFile:
+    return SourceFile(str(path), path.stat().st_size, hash_file(path))
 
 
 class FileMonitor:
@@ -74,7 +80,10 @@ class FileMonitor:
         digest: bytes,
         verified_signature: StatSignature | None = None,
         on_hash: Callable[[bool], None] = lambda _: None,
+        compute_digest: Callable[[], bytes] | None = None,
     ) -> None:
+        """`compute_digest` replaces `hash_file`."""
+        self._compute_digest = compute_digest
         self.path = path
         self.digest = digest
         self._size_bytes = size_bytes
@@ -110,28 +119,30 @@ class FileMonitor:
                 is_recent = age_ns < _get_tick_ns(status)
                 self._may_have_direct_write &= age_ns < MAX_DIRECT_WRITE_NS
                 is_clean = _write_back_pages(self.path)
-                self._is_changed = hash_file(self.path, self._on_hash) != self.digest
+                self._is_changed = self._differs_from_digest(self._on_hash)
                 if get_stat_signature(self.path.stat()) != signature:
-                    self._is_changed = hash_file(self.path, self._on_hash) != self.digest
+                    self._is_changed = self._differs_from_digest(self._on_hash)
                 elif is_clean and not is_recent:
                     self._signature = signature
             elif is_strict and not self._has_reliable_timestamps:
                 self._hash_if_unreliable()
             return self._is_changed
 
+    def _differs_from_digest(self, on_progress: Callable[[], None] = lambda: None) -> bool:
+        if self._compute_digest is not None:
+            return self._compute_digest() != self.digest
+        return hash_file(self.path, on_progress) != self.digest
+
     def _hash_if_unreliable(self) -> None:
         with self.path.open("rb") as file:
             self._has_reliable_timestamps = has_reliable_timestamps(file.fileno())
         if not self._has_reliable_timestamps:
             evict_cached_pages(self.path)  # NFS validates its cache by timestamps too.
-            self._is_changed = hash_file(self.path, self._on_rehash) != self.digest
+            self._is_changed = self._differs_from_digest(self._on_rehash)
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
-        if (
-            self._signature is not None
-            and (hash_file(self.path) != self.digest) != self._is_changed
-        ):
+        if self._signature is not None and self._differs_from_digest() != self._is_changed:
             with self._lock:
                 self._signature = None
 

@@ -59,6 +59,7 @@ def test_attrition(histogram):
     table = histogram.get_attrition(["minor", "smoker"], only={"sex": "male"})
     cells = COUNTS[:, 1].sum(axis=0).tolist()
     assert table["step"] == ["all rows", "minor", "smoker"]
+    assert "keeps rows whose case is null" in str(table)
     assert table["estimate"] == [sum(cells), sum(cells[1:]), cells[2]]
     assert table["excluded"] == [None, *cells[:2]]
 

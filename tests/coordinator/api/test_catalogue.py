@@ -4,6 +4,7 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.schema.model import encode_schema
 from stickystats.query.statistics.codec import encode_statistic
 from tests.query.canonical.test_normal_form import create_schema, normalize_where
+from tests.support.coordinator_log import CoordinatorLog
 from tests.support.query import build_definition
 
 COMMON, RARE = build_definition(where="age > 1"), build_definition(where="smoker")
@@ -35,6 +37,9 @@ class GeneratedArchive:
         release_id = number.to_bytes(32) if number % 7 else None
         definition = self.definition if number % 1000 else RARE
         return CatalogueEntry(release_id, f"dataset-{number % 2}", bytes(32), (definition,))
+
+    def get_catalogue_digest(self, number):
+        return b""
 
 
 class InlinePool:
@@ -157,6 +162,23 @@ def test_index_is_rejected_although_its_last_entry_is_equal(tmp_path):
         create_index(ReorderedArchive(COMMON), tmp_path, 256)
 
 
+def publish_counts(numbers):
+    log = CoordinatorLog()
+    for number in numbers:
+        log.publish_release(log.admit_count({"rho": str(number + 1)}).release_id)
+    return log.machine.archive
+
+
+def test_last_segment_verifies_an_index_whose_entries_have_digests(tmp_path):
+    archive = publish_counts(range(384))
+    create_index(archive, tmp_path, 384)
+    archive.get_catalogue_entry = Mock(wraps=archive.get_catalogue_entry)
+    assert create_index(archive, tmp_path, 384).covers(384)
+    assert archive.get_catalogue_entry.call_count == indexing.BATCH_SIZE
+    with pytest.raises(search_index.DamagedIndex, match="another history"):
+        create_index(publish_counts([1, 0, *range(2, 384)]), tmp_path, 384)
+
+
 def test_index_is_unused_after_a_state_transfer_until_it_is_verified(tmp_path):
     index = create_index(GeneratedArchive(COMMON), tmp_path, 256)
     index._backend.machine = copy.copy(index._backend.machine)
@@ -186,6 +208,7 @@ def test_filter_is_not_simplified_by_a_narrower_schema(
     entry = CatalogueEntry(b"id", dataset, b"", (encode_statistic(normalize_where("smoker")),))
     archive = SimpleNamespace(
         get_catalogue_entry=lambda _: entry,
+        get_catalogue_digest=lambda _: b"",
         get_network=lambda _: SimpleNamespace(record=SimpleNamespace(schema_version=version)),
         list_inherited_contexts=lambda _: inherited_contexts,
     )

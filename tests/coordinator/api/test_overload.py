@@ -6,7 +6,7 @@ import pytest
 
 from stickystats.coordinator.api import overload
 from stickystats.coordinator.api.authentication import Caller
-from stickystats.coordinator.api.overload import MIN_RUNNING_CAPACITY, OPEN_CAPACITY, LoadShedder
+from stickystats.coordinator.api.overload import MIN_RUNNING_CAPACITY, LoadShedder
 from stickystats.coordinator.state.model import Request, Requester
 
 
@@ -15,6 +15,7 @@ class Backlog:
 
     def __init__(self, interval_s):
         self.requests, self.is_up, self.now_s, self.interval_s = {}, True, 0.0, interval_s
+        self.last_request_sequence = self.first_spilled_sequence = 0
         self.admission = SimpleNamespace(open_counts=Counter(), open_network_counts={b"n": 1})
         machine = SimpleNamespace(state=self, admission=self.admission)
         self.shedder = LoadShedder(lambda: machine, lambda _: self.is_up, lambda: self.now_s)
@@ -30,6 +31,7 @@ class Backlog:
                 with self.shedder.count_arrival(analyst):
                     key = len(self.requests).to_bytes(4)
                     self.requests[key] = Request(key, "d", b"n", (), {}, [Requester(analyst, "")])
+                    self.last_request_sequence = self.requests[key].sequence = len(self.requests)
                     self.admission.open_counts[analyst] += 1
         return outcomes
 
@@ -70,11 +72,12 @@ def test_outage_queues_requests_and_they_displace_no_later_ones():
     assert backlog.submit_requests(analysts[:300]) == {"admitted": 300}
 
 
-def test_outage_backlog_is_bounded_for_administrators_too():
+def test_outage_backlog_is_bounded_for_administrators_too(monkeypatch):
+    monkeypatch.setattr(overload, "OPEN_CAPACITY", capacity := 6144)
     backlog = Backlog(0.01)
     backlog.is_up = False
     outcomes = backlog.submit_requests(["admin"] * 7000, is_administrator=True)
-    assert OPEN_CAPACITY <= outcomes["admitted"] < OPEN_CAPACITY + 20
+    assert capacity <= outcomes["admitted"] < capacity + 20
     assert backlog.submit_requests(["ada"]) == {"admitted": 1}
 
 

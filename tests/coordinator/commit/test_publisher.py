@@ -1,4 +1,7 @@
+import pytest
+
 from stickystats.coordinator.commit import publisher
+from stickystats.coordinator.commit.scheduling import followers
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol.document import expand_document
@@ -52,3 +55,40 @@ def test_pending_parts_are_bounded_and_publish_waits_for_all_of_them(monkeypatch
         instance.on_part_applied(part)
     assert published == documents
     assert max(pending_counts) == publisher.MAX_PENDING_PARTS
+
+
+@pytest.mark.parametrize("is_assembly_faster_than_log", [False, True])
+def test_large_roster_logs_positions_once_and_before_the_documents(
+    monkeypatch, is_assembly_faster_than_log
+):
+    monkeypatch.setattr(followers, "SITES_PER_SLICE", 1)
+    coordinator = HonestCoordinator()
+    application, finish_assembly = coordinator.application, coordinator.application.finish_assembly
+    documents = []
+
+    def deliver_documents():
+        while documents:
+            finish_assembly(*documents.pop())
+
+    def split_documents(call_id, batch):
+        documents.extend((call_id, {index: document}) for index, document in batch.items())
+        if is_assembly_faster_than_log:
+            deliver_documents()
+
+    application.finish_assembly = split_documents
+    for query in fixtures.PROBE_QUERIES[:3]:
+        application.submit(fixtures.create_admit_command(fixtures.ADMINISTRATOR, [query]), id)
+    coordinator.exchange_messages(1000)
+    deliver_documents()
+    coordinator.flush()
+
+    entries = map(commands.decode_entry, coordinator.log)
+    first, *others = [entry for entry in entries if isinstance(entry, commands.CloseBatch)]
+    assert not first.entries and first.positions == {
+        name: site.application.machine.audit.get_position()
+        for name, site in coordinator.sites.items()
+    }
+    expected_counts = [3] if is_assembly_faster_than_log else [1, 1, 1]
+    assert [len(entry.entries) for entry in others] == expected_counts
+    assert not any(entry.positions for entry in others)
+    assert application.machine.state.catalogue_size == 3

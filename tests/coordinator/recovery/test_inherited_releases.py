@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
 from tests.coordinator.state.drops.test_supersession import (
     MARGIN,
     NEW_SITES,

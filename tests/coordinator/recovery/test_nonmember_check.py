@@ -2,7 +2,6 @@
 
 import pytest
 
-from stickystats.coordinator.recovery.cold_start import list_skipped_sites
 from stickystats.coordinator.state import commands
 from stickystats.site.state import commands as site_commands
 from tests.coordinator.recovery.test_outdated_views import apply_entry
@@ -11,13 +10,15 @@ from tests.support.coordinator_log import SITES
 from tests.support.rollbacks import RestorableCoordinator
 
 MEMBER, NONMEMBER = SITES[0], SITES[2]
+REBOOT = site_commands.RecordColdStart(0)
+OVERRIDE = site_commands.RecordRestore(0, "the quorum was overridden", 1)
 
 
-def reboot_without_nonmember(coordinator, cold_start_id=b"id"):
+def reboot_without_nonmember(coordinator, cold_start_id=b"id", site_entry=REBOOT):
     apply_entry(coordinator, commands.RecordColdStart(cold_start_id))
     coordinator.restart()
     coordinator.settle_messages(NONMEMBER)
-    apply_entry(coordinator.sites[MEMBER], site_commands.RecordColdStart(0))
+    apply_entry(coordinator.sites[MEMBER], site_entry)
     coordinator.settle_messages(NONMEMBER)
     assert coordinator.machine.state.cold_start is None
 
@@ -36,16 +37,17 @@ def coordinator():
     return coordinator
 
 
+@pytest.mark.parametrize("site_entry", [REBOOT, OVERRIDE])
 @pytest.mark.parametrize("reboot_count", [1, 2])
 @pytest.mark.parametrize("has_lost_event", [False, True])
 def test_late_report_decides_whether_a_rebooted_member_needs_an_account(
-    coordinator, has_lost_event, reboot_count
+    coordinator, has_lost_event, reboot_count, site_entry
 ):
     with coordinator.roll_back_on_exit(is_restore=False, silent_site=NONMEMBER):
         if has_lost_event:
             publish_without_members(coordinator)
     for index in range(reboot_count):
-        reboot_without_nonmember(coordinator, bytes([index]))
+        reboot_without_nonmember(coordinator, bytes([index]), site_entry)
     assert not coordinator.machine.state.rollback_id
     coordinator.settle_messages()
     member = coordinator.sites[MEMBER]
@@ -57,11 +59,11 @@ def test_late_report_decides_whether_a_rebooted_member_needs_an_account(
 
 def test_operator_confirmation_ends_the_check(coordinator):
     reboot_without_nonmember(coordinator)
-    state, removal = coordinator.machine.state, commands.RemoveSite(NONMEMBER)
-    assert list_skipped_sites(state, removal) == [NONMEMBER]
+    removal = commands.RemoveSite(NONMEMBER)
+    assert coordinator.machine.list_skipped_sites(removal) == [NONMEMBER]
     coordinator.submit(commands.ConfirmSites(()))
     coordinator.settle_messages(NONMEMBER)
-    assert list_skipped_sites(state, removal) == []
+    assert coordinator.machine.list_skipped_sites(removal) == []
     assert not coordinator.sites[MEMBER].application.machine.state.is_cold_start_unchecked
 
 

@@ -100,7 +100,7 @@ def test_scan_of_the_index_bounds_its_truth_tables(tmp_path, monkeypatch):
     definitions = [build_definition(where=f"age > {age} OR smoker") for age in (70, 10, 20)]
     path, search = str(tmp_path / "index"), create_search("age > 64 OR smoker")
     entries = [CatalogueEntry(b"id", "patients", b"", (item,)) for item in definitions]
-    search_index.append_segment(path, 0, entries)
+    search_index.append_segment(path, 0, entries, b"")
     pages = [search_index.search_segments(path, before, None, search, 50) for before in (3, 2, 1)]
     assert pages == [([], 2), ([], 1), ([0], 0)]
 

@@ -76,7 +76,7 @@ def test_draft_of_zero_padded_codes_refuses_a_code_without_its_zeros(tmp_path, c
 @pytest.mark.parametrize("word", ["<0.5", "n.d."])
 def test_numbers_beside_a_word_with_a_point_are_not_drafted_as_codes(tmp_path, word):
     draft = draft_inputs([write_export(tmp_path, create_files([*map(str, range(80, 120)), word]))])
-    assert tomllib.loads(draft.text)["t"]["v"]["type"] == "integer"
+    assert re.findall(r'(?m)^# v += . type = "(\w+)"', draft.text) == ["integer", "text"]
     assert repr(word) in draft.warnings[0]
 
 

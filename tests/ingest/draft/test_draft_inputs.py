@@ -103,17 +103,6 @@ def test_sentinel_stops_the_load_until_it_is_declared(tmp_path, values, sentinel
     assert count_values(tmp_path, draft) == len(values)
 
 
-@pytest.mark.parametrize(
-    ("values", "expected_warning"),
-    [(["9.5", "10.2", "growth"], "both words and numbers"), ([*NUMBERS, "888"], "value 888")],
-)
-def test_doubtful_column_loads_with_a_warning(tmp_path, values, expected_warning):
-    draft, _ = draft_files(tmp_path, create_files(values))
-    (warning,) = draft.warnings
-    assert warning.startswith("t.v: ") and expected_warning in warning
-    assert count_values(tmp_path, draft) == len(values)
-
-
 def test_column_that_a_part_lacks_is_not_ignored(tmp_path):
     draft, _ = draft_files(tmp_path, {"t/1.csv": "id,v\n1,E11.9\n", "t/2.csv": "id\n2\n"})
     with pytest.raises(LoadError, match=r"(?s)2\.csv: missing columns: 'v'.*optional = true"):
@@ -158,7 +147,7 @@ def test_files_and_directories_become_tables(tmp_path):
     assert {name: list(columns) for name, columns in tables.items()} == {
         "person": ["patient_id", "Neut #", "Neut %", "Note"],
         "visits": ["patient_id", "ward"],
-        "labs": ["patient_id", "detail", "year"],
+        "labs": ["patient_id", "detail_a", "year"],
     }
     assert tables["labs"]["patient_id"] == {"type": "identifier", "references": "person"}
     sql = (

@@ -93,7 +93,7 @@ def test_every_table_needs_a_source_or_a_declaration(validate_export):
         validate_export({"lab": TEXTS["labs"]})
     missing = validate_export({"labs": None}, missing_tables=("LABS",))
     empty = validate_export({"labs": "id,start,code,value\n"})
-    assert (missing.missing_tables, empty.missing_tables) == (("labs",), ())
+    assert (missing.missing_inputs, empty.missing_inputs) == (("labs",), ())
     assert missing.fingerprint != empty.fingerprint
 
 

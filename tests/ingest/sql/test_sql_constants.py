@@ -15,6 +15,10 @@ LOWER_CASE_SEX = 'type = "category", values = ["female", "male"], nullable = tru
     ("condition", "declaration", "value", "expected_spelling"),
     [
         ("v = 'female'", SEX, "female", "Female"),
+        ("lower(v) = 'male' OR v = 'female'", SEX, "Male", "Female"),
+        ("list_contains([lower(v) = 'x', v = 'female'], true)", SEX, "Male", "Female"),
+        ("(v, lower(v)) = ('female', 'x')", SEX, "Male", "Female"),
+        ("lower(v) = 'e119'", ICD_10, "E119", "E11.9"),
         ("v <> 'FEMALE '", SEX, "Male", "Female"),
         ("v IN ('Male', $$female$$)", SEX, "Male", "Female"),
         ("v LIKE e'%female%'", SEX, "Male", "Female"),
@@ -43,6 +47,11 @@ def test_other_spelling_is_refused(tmp_path, condition, declaration, value, expe
         ("v NOT IN ('unknown', '', '%', repeat('a.b', 2))", SEX, "Male"),
         (f"v <> '{'a.b' * 200}'", SEX, "Male"),
         ("lower(v) = 'female'", TEXT, "Female"),
+        ("lower(v) = 'female'", SEX, "Female"),
+        ("UPPER(trim(t.v))<>'MALE'", SEX, "Female"),
+        ("lower(v) IN ('male', 'female')", SEX, "Female"),
+        ("lower(v) NOT LIKE 'male%'", SEX, "Female"),
+        ("lower(v) = 'e11.9'", ICD_10, "E119"),
         ("v LIKE 'E11.%' OR v = 'J45.909'", ICD_10, "E119"),
         ("v LIKE 'E11.%' OR v = 'E11'", ICD_10, "E11"),
         ("left(v, 3) BETWEEN 'E10' AND 'E14'", ICD_10, "E119"),
@@ -89,6 +98,20 @@ def test_conditional_function_can_return_the_spelling_of_the_result(tmp_path, ex
 def test_condition_of_a_function_requires_the_spelling_of_the_input(tmp_path, condition):
     with pytest.raises(LoadError, match=r"t\.v spells it 'Female'"):
         evaluate_expression(tmp_path, f"if({condition}, v, NULL)", SEX, ["Female"], LOWER_CASE_SEX)
+
+
+@pytest.mark.parametrize("condition", ["lower(v) = 'Female'", "upper(v) IN ('MALE', 'Female')"])
+def test_constant_in_another_case_than_its_operand_is_refused(tmp_path, condition):
+    with pytest.raises(LoadError, match=r"'Female' matches no result of (lower|upper)"):
+        evaluate_expression(tmp_path, condition, SEX, ["Female"], BOOLEAN)
+
+
+def test_comparison_in_lower_case_can_select_the_spelling_of_the_result(tmp_path):
+    expression = "CASE WHEN lower(v) = 'female' THEN 'female' ELSE 'male' END"
+    assert evaluate_expression(tmp_path, expression, SEX, ["Male", "Female"], LOWER_CASE_SEX) == [
+        1,
+        0,
+    ]
 
 
 def test_other_spelling_of_a_result_value_is_refused(tmp_path):

@@ -74,7 +74,7 @@ def test_declaration_decides_the_type(tmp_path, declaration, value, expected_typ
         ("v + 0.2 = 0.3", DECIMAL, pa.array([0.1, 0.2], pa.float32())),
         ("coalesce(v >= 6.5, false)", DECIMAL, pa.array([7.5, math.nan])),
         ("v::VARCHAR = '470'", INTEGER, pa.array([470.0, 47.0])),
-        ("v = '100'", INTEGER, ["1e+02", "007"]),
+        ("v = '100'", INTEGER, ["1.00e+02", "007"]),
         ("v", BOOLEAN, ["Checked", "N"]),
         ("v = max(v) OVER ()", DATE, ["01/02/2024", "13/01/2024"]),
         ("year(v) = 2024", DATE, ["15-MAR-24", "24-MAR-85"]),
@@ -134,8 +134,10 @@ def test_value_outside_its_declaration_is_located(tmp_path, declaration, clean_v
     ("declaration", "values", "message"),
     [
         ('type = "code", system = "omop"', pa.array([40163925.0], pa.float32()), "lost digits"),
-        (INTEGER, pa.array([3600], pa.duration("s")), "duration"),
-        (TEXT, pa.array([{"dose": "9.5"}]), "cannot read values of type struct"),
+        (INTEGER, pa.array([3600], pa.duration("s")), "found 'v.seconds'"),
+        (TEXT, pa.array([{"dose": "9.5"}]), "found 'v.dose'"),
+        (INTEGER, pa.array([[{"dose": 9}]]), "cannot read values of type list"),
+        (TEXT, pa.array([[("a", 1), ("a", 2)]], pa.map_(pa.string(), pa.int8())), "as JSON"),
     ],
 )
 def test_unusable_parquet_type_is_refused(tmp_path, declaration, values, message):

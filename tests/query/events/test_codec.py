@@ -6,7 +6,8 @@ import re
 import pytest
 
 from stickystats.query.errors import InvalidRequest, TooLarge
-from stickystats.query.events.codec import decode_form
+from stickystats.query.events import operations as ops
+from stickystats.query.events.codec import decode_form, encode_form
 from stickystats.query.events.graph import Graph
 from tests.support.events.fixtures import SCHEMA
 
@@ -101,8 +102,20 @@ def test_only_one_order_of_commutative_operands_is_accepted():
     assert len(errors) == 1 and "not canonical" in errors[0]
 
 
-@pytest.mark.parametrize(("length", "message"), [(20, "work per patient"), (5000, "nesting depth")])
-def test_site_bounds_the_work_of_a_small_form(length, message):
-    unions = [build_node("union", index, index) for index in range(length)]
-    with pytest.raises(TooLarge, match=message):
-        decode_form(encode_nodes(LABS, *unions, build_node("count", length)), Graph(SCHEMA))
+def test_site_bounds_the_depth_of_a_form():
+    unions = [build_node("union", index, index) for index in range(5000)]
+    with pytest.raises(TooLarge, match="nesting depth"):
+        decode_form(encode_nodes(LABS, *unions, build_node("count", 5000)), Graph(SCHEMA))
+
+
+def test_site_bounds_the_work_of_a_small_form(monkeypatch):
+    """Each union doubles the events. A union of equal operands would only double their weights."""
+    with monkeypatch.context() as patch:
+        patch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
+        graph = Graph(SCHEMA)
+        events = graph.add_node(ops.Table("labs"))
+        for gap_days in range(20):
+            events = graph.add_node(ops.Union(), events, graph.add_node(ops.Eras(gap_days), events))
+        encoded = encode_form([graph.add_node(ops.Count(), events)], graph)
+    with pytest.raises(TooLarge, match="work per patient"):
+        decode_form(encoded, Graph(SCHEMA))

@@ -193,9 +193,7 @@ def test_work_grows_with_the_events_that_a_window_is_applied_to():
         encode_text(f"exists({window.format('d12')})", definitions)
 
 
-def test_only_the_work_limit_refuses_66_costly_criteria(monkeypatch):
-    monkeypatch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
-
+def test_66_costly_criteria_are_within_the_work_limit():
     def build_criterion(level, days):
         nested = f" AND {build_criterion(level + 1, days)}" if level < 3 else ""
         inner, outer = f"e{level}", f"e{level - 1}"

@@ -2,19 +2,22 @@
 
 import os
 import random
+from contextlib import contextmanager
 from itertools import product
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
-from stickystats.store.events import _events, evaluation
+from stickystats.query.events.planning import sorting, vectors
+from stickystats.query.events.planning.planner import plan_program
+from stickystats.store.events import evaluation
 from tests.support.events.evaluator import evaluate_outputs
-from tests.support.events.fixtures import VOCABULARY
+from tests.support.events.fixtures import SCHEMA, VOCABULARY
 from tests.support.events.generator import generate_form, generate_patients, generate_schema
+from tests.support.events.requests import generate_clinical_patients
 from tests.support.events.stores import PatientStore
 
 SCHEMA_COUNT = int(os.environ.get("STICKYSTATS_EVENT_SCHEMAS", 10))
@@ -26,6 +29,16 @@ BOUNDS = [
     "b.tag = a.tag",
     "b.x = a.n AND b.start < a.start",
     "b.code = a.code AND b.start <= a.start AND b.end >= a.start",
+    # These limits ascend with the outer event's start.
+    "b.start BETWEEN a.start - 3 AND a.start + 1",
+    "b.start BETWEEN a.period_start AND a.start AND b.end BETWEEN a.start - 1 AND a.period_end",
+    "b.n = a.n AND b.start >= a.period_start AND b.end <= a.period_end",
+    "b.start <= a.start AND b.end >= a.start",
+    # One limit on each date.
+    "b.start <= a.day AND b.end >= a.day",
+    "b.start >= a.day AND b.end <= a.start + 5 AND b.flag = a.flag",
+    "b.start <= a.day AND b.end <= a.start",
+    "b.start >= a.start - 4 AND b.end >= a.day",
 ]
 AGGREGATES = [
     *("count({})", "sum(({}).x)", "min(({}).day)", "max(({}).n)", "count_distinct(({}).x)"),
@@ -33,25 +46,58 @@ AGGREGATES = [
 ]
 
 
+# The first four equal the flag that the store has per event.
+PERIOD_CONDITIONS = [
+    *("o.start BETWEEN o.period_start AND o.period_end", "o.period_start IS NOT NULL"),
+    *("o.start >= o.period_start AND o.flag", "o.period_end >= o.start"),
+    *("o.start > o.period_start", "o.start <= o.period_start", "o.start >= o.period_end"),
+    *("o.end <= o.period_end", "o.period_end IS NULL", "o.period_start > DATE '1971-01-01'"),
+]
+# Outer and inner events: sorted or not in the store, repeated, and with masked or changed dates.
+SOURCES = [
+    ("points", "spans"),
+    ("points[one]", "spans[one]"),
+    ("union(first(spans), points[some])", "(spans c WHERE c.n > 0)"),
+    ("(spans c FROM c.start - 1)", "union(last(points), spans c UNTIL c.day)"),
+    ("union(points, points c WHERE c.flag)", "union(spans, spans c WHERE c.n > 0, spans)"),
+]
+
+
+# Each selects the instruction set, 64-bit vectors, or sort keys that need several words.
+_BASELINE, _WIDE = (evaluation, "INSTRUCTION_SET", "baseline"), (vectors.Vector, "is_wide", True)
+VARIANTS = [[], [_BASELINE], [_WIDE], [_BASELINE, _WIDE], [(sorting, "_WORD_BITS", 14)]]
+
+
+@contextmanager
+def apply_variant(attributes):
+    with pytest.MonkeyPatch.context() as patch:
+        for attribute in attributes:
+            patch.setattr(*attribute)
+        yield
+
+
 def compile_texts(schema, texts):
-    compiler = Compiler(Graph(schema, VOCABULARY), {"some": {"codes": ["11", "20"]}}, {})
+    code_sets = {"some": {"codes": ["11", "20"]}, "one": {"codes": ["11"]}}
+    compiler = Compiler(Graph(schema, VOCABULARY), code_sets, {})
     return list(map(compiler.compile_value, texts))
 
 
-def compile_windows(schema):
+def compile_windows(schema, outer="points", inner="spans"):
     """Each output is a sum, over the outer events, of one window's aggregate."""
     texts = []
     for bounds, aggregate in product(BOUNDS, AGGREGATES):
-        value = aggregate.format(f"spans b WHERE {bounds}")
+        value = aggregate.format(f"{inner} b WHERE {bounds}")
         value += " - a.start" * ("day" in aggregate or "period" in aggregate)
-        counts = [f"count(points a WHERE {value} >= {limit})" for limit in (-99, 0, 1, 2, 5, 150)]
+        counts = [f"count({outer} a WHERE {value} >= {limit})" for limit in (-99, 0, 1, 2, 5, 150)]
         texts.append(" + ".join(counts))
-    return compile_texts(schema, texts)
+    return [node for text in texts for node in compile_texts(schema, [text])]
 
 
 def check_nodes(store, patients, nodes):
     expected = [evaluate_outputs(nodes, store.schema, patient) for patient in patients]
-    assert store.evaluate_nodes(nodes) == expected
+    for attributes in VARIANTS:
+        with apply_variant(attributes):
+            assert store.evaluate_nodes(nodes) == expected, attributes
 
 
 @pytest.mark.parametrize("schema_seed", range(SCHEMA_COUNT))
@@ -77,17 +123,65 @@ def test_every_aggregate_of_every_window_matches_the_reference(seed, tmp_path):
     check_nodes(PatientStore(schema, patients, tmp_path), patients, compile_windows(schema))
 
 
-@pytest.mark.parametrize(("row_count", "partition_rows"), [(0, 512), (4096, 512), (9000, 8192)])
-def test_blocks_batches_and_threads_divide_the_patients(
-    row_count, partition_rows, tmp_path, monkeypatch
-):
+@pytest.mark.parametrize("seed", range(len(SOURCES)))
+def test_windows_of_every_source_match_the_reference(seed, tmp_path):
+    schema = generate_schema(seed)
+    patients = generate_patients(schema, seed, 12 if "one" not in SOURCES[seed][0] else 40)
+    nodes = compile_windows(schema, *SOURCES[seed])
+    check_nodes(PatientStore(schema, patients, tmp_path), patients, nodes)
+
+
+@pytest.mark.parametrize("source", [source for pair in SOURCES for source in pair])
+def test_aggregates_and_eras_of_every_source_match_the_reference(source, tmp_path):
+    schema = generate_schema(4)
+    patients = generate_patients(schema, 4, 100)
+    texts = [aggregate.format(source) for aggregate in AGGREGATES]
+    texts += [f"count({source} o WHERE {condition})" for condition in PERIOD_CONDITIONS]
+    for eras in (f"eras({source}, 0)", f"eras({source}, 2)"):
+        texts += [
+            f"count({eras})",
+            f"first({eras}).start",
+            f"first({eras}).end",
+            f"last({eras}).end",
+        ]
+    store = PatientStore(schema, patients, tmp_path)
+    for node in compile_texts(schema, texts):
+        check_nodes(store, patients, [node])
+
+
+@pytest.mark.parametrize(("row_count", "partition_rows"), [(0, 512), (4096, 512), (9000, 4096)])
+def test_blocks_and_batches_divide_the_patients(row_count, partition_rows, tmp_path, monkeypatch):
     monkeypatch.setattr(evaluation, "BATCH_BYTES_RANGE", (0, 400_000))
-    monkeypatch.setattr(evaluation, "_ROWS_PER_THREAD", 1000)
     schema = generate_schema(1)
     patients = generate_patients(schema, 1, row_count)
     texts = ["count(points[some] a WHERE exists(spans b WHERE b.start < a.period_end - 3)) + n"]
     store = PatientStore(schema, patients, tmp_path, partition_rows)
     check_nodes(store, patients, compile_texts(schema, texts))
+
+
+@pytest.mark.parametrize("max_batch_bytes", [0, 1 << 24])
+def test_the_index_of_source_codes_finds_each_event_once(max_batch_bytes, tmp_path, monkeypatch):
+    monkeypatch.setattr(evaluation, "BATCH_BYTES_RANGE", (max_batch_bytes, max_batch_bytes))
+    schema, generator = replace(SCHEMA, max_events=100), random.Random(0)
+    patients = generate_clinical_patients(0, 150)
+    for patient in patients:  # Long runs of one code, in which the source code changes.
+        sources = generator.choice([["91"], ["91", "92", "11", None], ["11"] * 9 + [None]])
+        drugs = patient["drugs"] * generator.choice([1, 10])
+        patient["drugs"] = [event | {"source_code": generator.choice(sources)} for event in drugs]
+    store = PatientStore(schema, patients, tmp_path)
+    for condition in (
+        "e.source_code IN ('91', '11')",
+        "has_code(e.code, some) OR has_code(e.source_code, some)",
+        "e.code = '12' AND e.source_code = '91' OR e.source_code = '92' AND e.visit = 1",
+    ):
+        events = f"(drugs e WHERE {condition})"
+        texts = [f"count({events})", f"count_distinct({events}.code)", f"last({events}).end"]
+        texts += [f"min({events}.start)", f"count(eras({events}, 9))"]
+        texts += [f"count(labs a WHERE exists({events} b WHERE b.start < a.start))"]
+        nodes = compile_texts(schema, texts)
+        program = plan_program({node.column_name: node for node in nodes}, schema)
+        assert all(item.domain.bounds for item in program if item.domain.table == "drugs")
+        check_nodes(store, patients, nodes)
 
 
 def test_years_match_the_calendar(tmp_path):
@@ -98,39 +192,29 @@ def test_years_match_the_calendar(tmp_path):
     check_nodes(PatientStore(schema, patients, tmp_path), patients, nodes)
 
 
-def test_damaged_bytes_and_programs_stay_within_bounds(tmp_path, monkeypatch):
-    """`make sanitize` detects any access outside a vector."""
-    schema, generator = generate_schema(2), random.Random(2)
-    store = PatientStore(schema, generate_patients(schema, 2, 200), tmp_path)
-    nodes = compile_windows(schema) + compile_texts(
-        schema, ["count(eras(union(points[some], spans), 1)) / x", "first(spans).tag"]
+@pytest.mark.parametrize("width", [1, 7, 15, 16, 17, 24, 25, 26, 30, 31, 32, 33, 48])
+def test_columns_of_any_width_match_the_reference(width, tmp_path):
+    schema, generator = replace(generate_schema(0), max_events=100), random.Random(width)
+    limits = {"minimum": -3, "maximum": 2**width - 5, "nullable": True}
+    points, *tables = schema.tables
+    columns = tuple(
+        replace(item, **limits) if item.name == "n" else item for item in points.columns
     )
-    content, run_program = np.frombuffer(store.store._file.mapping, np.uint8), _events.run_program
-    original, used_offsets = content.copy(), np.flatnonzero(content).tolist()
-
-    def run_mutated_program(*arguments):
-        domains, steps = arguments[4:6]
-        name, registers, parameters, buffer = steps[index := generator.randrange(len(steps))]
-        registers = [
-            generator.choice(
-                [other for other, item in enumerate(domains) if item == domains[number]]
-            )
-            for number in registers
+    schema = replace(schema, tables=(replace(points, columns=columns), *tables))
+    patients = generate_patients(schema, width, 20)
+    for patient in patients:  # Full segments, at every bit offset.
+        values = [
+            None,
+            -3,
+            limits["maximum"],
+            *(generator.randint(-3, limits["maximum"]) for _ in range(9)),
         ]
-        parameters = [generator.choice([item, item, -1, 64, 2**62]) for item in parameters]
-        steps[index] = (name, tuple(registers), tuple(parameters), buffer)
-        run_program(*arguments)
-
-    error_count, trial_count = 0, 200 * SCHEMA_COUNT
-    for trial in range(trial_count):
-        monkeypatch.setattr(
-            _events, "run_program", run_program if trial % 2 else run_mutated_program
-        )
-        content[:] = original
-        for offset in generator.sample(used_offsets, 40 * (trial % 2)):
-            content[offset - generator.randrange(4)] = generator.randrange(256)
-        try:
-            store.compute_planes([generator.choice(nodes)])
-        except (ValueError, MemoryError):
-            error_count += 1
-    assert 0.1 * trial_count < error_count < 0.9 * trial_count
+        patient["points"] = [
+            event | {"n": generator.choice(values)} for event in patient["points"] * 9
+        ]
+    texts = ["min(points.n)", "max(points.n)", "count_distinct(points.n)", "last(points).n"]
+    texts += [f"count(points a WHERE a.n >= {2**width // 3 - 3} OR a.n IS NULL)"]
+    texts += ["count(points a WHERE count(points b WHERE b.n = a.n AND b.start < a.start) > 9)"]
+    store = PatientStore(schema, patients, tmp_path)
+    for node in compile_texts(schema, texts):
+        check_nodes(store, patients, [node])

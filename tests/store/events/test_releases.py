@@ -1,6 +1,5 @@
 """Statistics on derived columns, and the delay that follows them."""
 
-import math
 import random
 
 import numpy as np
@@ -12,8 +11,8 @@ from stickystats.query.canonical.sets import build_range_set
 from stickystats.query.events.work import check_event_work
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
-from stickystats.store.events import delay
-from stickystats.store.scan import snapshot
+from stickystats.store.events.delay import DURATION_S_PER_WORK
+from stickystats.store.scan import delay, snapshot
 from tests.store.events.test_evaluation import compile_texts
 from tests.support.events.evaluator import evaluate_outputs
 from tests.support.events.generator import generate_patients, generate_schema
@@ -44,16 +43,17 @@ def test_five_axes_match_the_reference(edges_axis_count, cell_count, tmp_path, m
         replace(schema, columns=(*schema.columns, *columns)),
         {node.column_name: node for node in nodes},
     )
-    works = []
-    monkeypatch.setattr(snapshot, "sample_event_delay_s", lambda work: works.append(work) or 0)
+    times_s = []
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: times_s.append(time_s) or 0)
     (values,) = PatientStore(schema, patients, tmp_path).store.evaluate_events(release)
     assert values.tolist() == expected.ravel().tolist()
-    assert list(map(math.ceil, works)) == [check_event_work(nodes, schema)]
+    expected_s = check_event_work(nodes, schema) * DURATION_S_PER_WORK
+    assert times_s == pytest.approx([expected_s], abs=DURATION_S_PER_WORK)
 
 
 def test_delay_has_the_distribution_that_needs_100_000_pairs(monkeypatch):
     monkeypatch.setattr(delay, "_random", random.Random(0))
-    delays_s = [delay.sample_event_delay_s(1 / delay.DURATION_S_PER_WORK) for _ in range(20_000)]
+    delays_s = [delay.sample_delay_s(1) for _ in range(20_000)]
     angles = 2 * np.pi * np.sort(delays_s) / delay.MAX_DELAY_RATIO
     probabilities = (angles - np.sin(angles)) / (2 * np.pi)
     assert np.abs(probabilities - np.linspace(0, 1, len(angles))).max() < 0.015

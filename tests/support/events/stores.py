@@ -111,4 +111,5 @@ def _sort_events(table, patients, positions, partition_rows):
         partition_rows=partition_rows,
         partition_event_counts=np.diff(bounds).tolist(),
         read_partition=read_partition,
+        delete_partition=lambda index: None,
     )

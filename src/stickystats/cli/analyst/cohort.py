@@ -7,9 +7,19 @@ from typing import Annotated
 
 import typer
 
+from stickystats.cli.analyst.library import (
+    DatasetOption,
+    NameArgument,
+    TitleOption,
+    add_library_commands,
+    print_versions,
+)
+from stickystats.cli.common.client_options import ConfigOption, open_client
+from stickystats.cli.common.options import JsonOption
 from stickystats.client.cohorts import EventOptions, merge_definitions, read_cohort
 
-app = typer.Typer(no_args_is_help=True, help="Convert cohort definitions. It needs no network.")
+app = typer.Typer(no_args_is_help=True, help="Import, save and find cohorts. It costs no budget.")
+add_library_commands(app, lambda client: client.cohorts)
 
 
 @app.command("import")
@@ -18,8 +28,26 @@ def print_imported_cohort(
         typer.FileBinaryRead, typer.Argument(help="ATLAS JSON, or - for standard input.")
     ],
 ) -> None:
-    """Print the `code_sets` and `define` of an ATLAS cohort definition."""
+    """Print the `code_sets` and `define` of an ATLAS cohort definition, with no network."""
     print(json.dumps(read_cohort(definition_file.read()), indent=2))
+
+
+@app.command("save")
+def save_cohort(
+    name: NameArgument,
+    definition_file: Annotated[
+        typer.FileBinaryRead,
+        typer.Argument(help="ATLAS JSON, an import's output or a design; - is standard input."),
+    ],
+    dataset: DatasetOption,
+    title: TitleOption,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Save a cohort, or a new version of one."""
+    with open_client(config) as client:
+        item = client.cohorts.save(name, definition_file.read(), dataset=dataset, title=title)
+    print_versions([item], as_json)
 
 
 @dataclass(frozen=True)
@@ -27,6 +55,13 @@ class DefinitionOptions:
     cohort_path: Annotated[
         Path | None,
         typer.Option("--cohort", help="Restrict to a cohort: ATLAS JSON, or an import's output."),
+    ] = None
+    saved_cohort: Annotated[
+        str | None, typer.Option(metavar="NAME[@VERSION]", help="Restrict to a saved cohort.")
+    ] = None
+    saved_code_set: Annotated[
+        list[str] | None,
+        typer.Option(metavar="ALIAS=NAME[@VERSION]", help="Use a saved code set; repeatable."),
     ] = None
     definitions_path: Annotated[
         Path | None,
@@ -57,10 +92,17 @@ class DefinitionOptions:
         merged = merge_definitions(
             read_cohort(self.definitions_path) if self.definitions_path else {},
             {"code_sets": code_sets},
+            *[
+                {"code_sets": dict([_split_name("--saved-code-set", text)])}
+                for text in self.saved_code_set or ()
+            ],
             *[{"define": dict([_split_name("--define", text)])} for text in self.define or ()],
         )
         return EventOptions(
-            code_sets=merged.get("code_sets"), define=merged.get("define"), cohort=self.cohort_path
+            code_sets=merged.get("code_sets"),
+            define=merged.get("define"),
+            cohort=self.cohort_path,
+            saved_cohort=self.saved_cohort,
         )
 
 

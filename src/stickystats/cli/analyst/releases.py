@@ -31,7 +31,8 @@ def show_release(
     connection: Connection,
 ) -> None:
     """Print a saved release, or wait for a pending one."""
-    output.write_release(connection.read_release(id_or_path), include_sites)
+    release = connection.read_release(id_or_path, output.select_view(include_sites))
+    output.write_release(release, include_sites)
 
 
 @app.command("cancel")

@@ -18,10 +18,13 @@ class RequestFile(msgspec.Struct, forbid_unknown_fields=True):
     output: Literal["sites", "pooled"] | None = None
     code_sets: dict[str, Any] | None = None
     define: dict[str, str] | None = None
+    saved_cohort: str | None = None
 
     @property
     def event_options(self) -> EventOptions:
-        return EventOptions(code_sets=self.code_sets, define=self.define)
+        return EventOptions(
+            code_sets=self.code_sets, define=self.define, saved_cohort=self.saved_cohort
+        )
 
 
 def is_request(content: bytes) -> bool:

@@ -1,4 +1,4 @@
-"""The analyst's commands that request releases, and the list of datasets."""
+"""The analyst's commands that request releases."""
 
 from dataclasses import dataclass, replace
 from typing import Annotated, Literal
@@ -8,13 +8,10 @@ import typer
 from stickystats.cli.analyst.cohort import DefinitionOptions, parse_named_list
 from stickystats.cli.analyst.request_file import decode_request_file
 from stickystats.cli.analyst.shared_options import Connection, Output, SitesOption
-from stickystats.cli.common.client_options import EXIT_REFUSED, ConfigOption, open_client
-from stickystats.cli.common.options import JsonOption
-from stickystats.cli.common.output import print_estimate, print_json, print_table
+from stickystats.cli.common.client_options import EXIT_REFUSED, open_client
+from stickystats.cli.common.output import print_estimate, print_json
 from stickystats.cli.common.signatures import expand_option_groups
 from stickystats.client.cohorts import EventOptions
-from stickystats.client.columns import Value, format_value
-from stickystats.client.resources import DatasetSite
 from stickystats.client.statistics import (
     Axis,
     Cases,
@@ -108,6 +105,7 @@ def _submit_request(
         raise typer.BadParameter("--sites excludes pooled output, which has no site's own values")
     with open_client(connection.config, connection.timeout_s) as client:
         if not options.is_estimate:
+            client.view = output.select_view(options.include_sites)
             release = client.release(
                 dataset,
                 statistics,
@@ -223,50 +221,3 @@ def request_release(
         output,
         connection,
     )
-
-
-@app.command("datasets")
-def list_datasets(as_json: JsonOption = False, config: ConfigOption = None) -> None:
-    """List the datasets, with their columns and every site's snapshot and budget."""
-    with open_client(config) as client:
-        datasets = client.list_datasets()
-    if as_json:
-        print_json({"datasets": datasets})
-        return
-    for dataset in datasets:
-        snapshot = dataset.snapshot or "not published by every site"
-        print(format_value(f"{dataset.name}: snapshot {snapshot}"))
-        print(format_value(f"columns: {_describe_columns(dataset.schema['columns'])}"))
-        for name, columns in dataset.schema.get("events", {}).items():
-            print(format_value(f"event table {name}: {_describe_columns(columns)}"))
-        header = [
-            "site",
-            "snapshot",
-            "unit",
-            "total",
-            "charged",
-            "reserved",
-            "as (epsilon, delta)",
-            "state",
-        ]
-        print_table(header, map(_describe_site, dataset.sites), text_count=3)
-        print()
-
-
-def _describe_columns(columns: dict[str, dict[str, object]]) -> str:
-    return ", ".join(
-        f"{name} ({fields['system']})" if "system" in fields else name
-        for name, fields in columns.items()
-    )
-
-
-def _describe_site(site: DatasetSite) -> list[Value]:
-    budget, approximate = site.budget, site.approximate
-    amounts = [f"{amount:f}" for amount in (budget.total, budget.charged, budget.reserved)]
-    guarantee = None
-    if approximate is not None:
-        guarantee = (
-            f"{approximate.charged_epsilon:.3g} of {approximate.total_epsilon:.3g}, "
-            f"{approximate.delta:g}"
-        )
-    return [site.name, site.snapshot, budget.unit, *amounts, guarantee, site.state]

@@ -14,11 +14,13 @@ from stickystats.cli.analyst.request_file import (
     is_request,
 )
 from stickystats.cli.common.client_options import ConfigOption, open_client
+from stickystats.cli.common.messages import print_warning
 from stickystats.cli.common.options import CsvOption, JsonOption
 from stickystats.cli.common.output import print_release
 from stickystats.client.errors import import_optional
 from stickystats.client.release import Release
 from stickystats.client.tables import Table
+from stickystats.protocol.totals import FULL_VIEW, TOTALS_VIEW
 
 ReleaseArgument = Annotated[
     str,
@@ -36,7 +38,7 @@ class Connection:
     ] = None
     config: ConfigOption = None
 
-    def read_release(self, id_or_path: str) -> Release:
+    def read_release(self, id_or_path: str, view: str = FULL_VIEW) -> Release:
         """Fetch a release by its id or by its request, or read a document without a network."""
         request = None
         if not is_release_id(id_or_path):
@@ -44,6 +46,7 @@ class Connection:
                 return Release(content)
             request = decode_request_file(content)
         with open_client(self.config, self.timeout_s) as client:
+            client.view = view
             if request is not None:
                 return fetch_saved_release(client, request)
             return client.get_release(id_or_path)
@@ -71,6 +74,11 @@ class Output:
                 raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
             import_optional("matplotlib").use("agg")
 
+    def select_view(self, include_sites: bool) -> str:
+        """Return the smallest view that has all that `write_release` reads."""
+        needs_sites = include_sites or self.as_json or self.as_csv or self.plot_path is not None
+        return FULL_VIEW if needs_sites else TOTALS_VIEW
+
     def write_release(self, release: Release, include_sites: bool) -> None:
         if self.as_json:
             sys.stdout.buffer.write(release.document)
@@ -78,6 +86,8 @@ class Output:
             release.to_table(include_sites=release.output == "sites").write_csv(sys.stdout)
         else:
             print_release(release, include_sites)
+        if release.missing_sites and (self.as_json or self.as_csv):
+            print_warning(f"missing sites: {', '.join(release.missing_sites)}")
         if self.plot_path is not None:
             release.plot(per_site=include_sites or None).savefig(self.plot_path)
 

@@ -2,13 +2,16 @@
 
 import json
 from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from stickystats.client.columns import Value, format_value
-from stickystats.client.release import Release
-from stickystats.client.resources import ReleaseEstimate
 from stickystats.client.tables import align_columns, format_column
+
+if TYPE_CHECKING:
+    from stickystats.client.release import Release
+    from stickystats.client.resources import ReleaseEstimate
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[Value]], text_count: int) -> None:
@@ -22,15 +25,17 @@ def print_json(value: object) -> None:
     print(json.dumps(msgspec.to_builtins(value), separators=(",", ":")))
 
 
-def print_release(release: Release, include_sites: bool = False) -> None:
+def print_release(release: "Release", include_sites: bool = False) -> None:
     for result in release.statistics:
         legend = map(format_value, result.legend)
         print(result.to_table(include_sites), *legend, sep="\n", end="\n\n")
     print(f"Pooled over {len(release.sites)} site{'' if len(release.sites) == 1 else 's'}.")
+    if release.missing_sites:
+        print(format_value(f"Missing sites: {', '.join(release.missing_sites)}"))
     print(f"release   {format_value(release.id)}\nsnapshot  {format_value(release.snapshot)}")
 
 
-def print_estimate(estimate: ReleaseEstimate) -> None:
+def print_estimate(estimate: "ReleaseEstimate") -> None:
     rows = [
         [
             item.description,
@@ -44,6 +49,10 @@ def print_estimate(estimate: ReleaseEstimate) -> None:
     print_table(["statistic", "already paid", "cost", "margin", "site margin"], rows, text_count=2)
     state = "is already saved" if estimate.saved else "is not saved yet"
     print(f"\nThe release {state}, and would cost {estimate.unit} {estimate.cost:f}.")
+    if (precise := estimate.more_precise) is not None:
+        margins = ", ".join(f"±{margin:,g}" for margin in precise.margins if margin is not None)
+        print(f"A more precise answer{margins and f' ({margins})'} is saved, and free:")
+        print(format_value(f"stickystats show {precise.id}"))
     if estimate.earlier is not None:
         print("The answer on an earlier snapshot is saved, and free:")
         print(format_value(f"stickystats show {estimate.earlier.id}"))

@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.common.client_options import ConfigOption, open_client
+from stickystats.cli.common.default_margin import format_default_margin
 from stickystats.cli.common.messages import escape_controls
 from stickystats.cli.common.options import JsonOption
 from stickystats.cli.common.output import print_json, print_table
@@ -173,6 +174,31 @@ def set_default_quota(
         print(f"default quota of {dataset}: {_format_total(quota.total)}{suffix}")
 
 
+@app.command("default-margin")
+def set_default_margin(
+    dataset: Annotated[str, typer.Argument(help="The dataset's name.")],
+    margin: Annotated[
+        str | None,
+        typer.Argument(help="A whole number, or `default` for the finest that buys 100 counts."),
+    ] = None,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Show or set the margin that the console proposes for a count."""
+    if margin not in (None, "default") and not str(margin).isdecimal():
+        raise typer.BadParameter(f"MARGIN must be a whole number or `default`, got {margin!r}")
+    with open_client(config) as client:
+        if margin is not None:
+            client.set_default_margin(dataset, None if margin == "default" else int(margin))
+        current = client.get_dataset(dataset)
+    assert current.default_margin is not None
+    if as_json:
+        print_json(current.default_margin)
+    else:
+        unit = current.sites[0].budget.unit if current.sites else ""
+        print(format_default_margin(current.default_margin, unit))
+
+
 @app.command("confirm")
 def confirm_tokens(
     names: Annotated[
@@ -198,6 +224,18 @@ def confirm_tokens(
         _print_analysts(analysts)
 
 
+@app.command("link")
+def link_identity(
+    name: Name,
+    subject: Annotated[str, typer.Argument(help="The user's `sub` claim at the provider.")],
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Let a user of the identity provider sign in as this analyst, with its quota."""
+    with open_client(config) as client:
+        _print_analyst(client.link_identity(name, subject), as_json)
+
+
 @app.command("token")
 def replace_token(
     name: Name,
@@ -212,6 +250,6 @@ def replace_token(
 
 @app.command("revoke")
 def revoke_token(name: Name, as_json: JsonOption = False, config: ConfigOption = None) -> None:
-    """Revoke an analyst's token."""
+    """Revoke an analyst's token, sessions and single sign-on."""
     with open_client(config) as client:
         _print_analyst(client.revoke_token(name), as_json)

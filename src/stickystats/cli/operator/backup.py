@@ -109,7 +109,7 @@ def restore_backup(
         replaces_authority,
     )
     if replaces_authority:
-        print('The group has a new authority: see "Announce an authority" in the runbook.')
+        print("The group has a new authority: announce it as docs/certificates.md describes.")
     print(f"Restored. Next: stickystats cluster up {directory}")
 
 

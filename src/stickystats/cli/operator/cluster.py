@@ -47,15 +47,19 @@ def create_cluster(
     vocabulary: VocabularyOption = None,
 ) -> None:
     """Create the keys, certificates and configuration of a cluster, and client.toml."""
+    from stickystats.cli.common.default_margin import format_default_margin
     from stickystats.cluster.network import CLIENT_CONFIG_NAME
     from stickystats.cluster.provisioning.layout import init_cluster
+    from stickystats.coordinator.state.registry.default_margin import compute_default_margin
     from stickystats.privacy.amounts import parse_cost
+    from stickystats.privacy.default_margin import get_automatic_quota
 
+    total = parse_cost(budget)
     init_cluster(
         directory,
         sites,
         schema,
-        parse_cost(budget),
+        total,
         replica_count=replicas,
         coordinator_count=coordinators,
         base_port=base_port,
@@ -64,6 +68,9 @@ def create_cluster(
         vocabulary_path=vocabulary,
     )
     print(f"Created {sites * replicas + coordinators} replicas in {directory}.")
+    quota = get_automatic_quota(total.amount)
+    default_margin = compute_default_margin(None, total.unit, sites, total.amount, quota)
+    print(format_default_margin(default_margin, total.unit))
     print(f"The administrator's token is in {directory / CLIENT_CONFIG_NAME}.")
     print(f"Next: stickystats cluster up {directory}")
 

@@ -74,7 +74,7 @@ def confirm_retirement(
     timeout_s: float,
 ) -> None:
     """Ask if a saved release waits for a snapshot that the command retires."""
-    from stickystats.site.server.history_server import GetLocalState
+    from stickystats.site.server.steward.history_server import GetLocalState
     from stickystats.steward.client import StewardClient
 
     with StewardClient(site_directory, timeout_s, warns_of_rollback=False) as client:

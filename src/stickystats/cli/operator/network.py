@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.common.confirmation import YesOption, confirm_action
+from stickystats.cli.common.default_margin import format_default_margin
 from stickystats.cli.common.options import (
     BasePortOption,
     DatasetOption,
@@ -55,9 +56,22 @@ def create_network(
     replicas: Annotated[int, typer.Option(help="Replicas of the coordinator.")] = 3,
     hosts: HostsOption = None,
     base_port: BasePortOption = None,
+    site_addresses: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT,...", help="Where sites reach each replica.")
+    ] = None,
+    api_addresses: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT,...", help="Where analysts reach each replica.")
+    ] = None,
 ) -> None:
     """Create the coordinator of a network with no sites, and client.toml."""
-    network.init_network(directory, replicas, base_port, parse_hosts(hosts))
+    network.init_network(
+        directory,
+        replicas,
+        base_port,
+        parse_hosts(hosts),
+        parse_hosts(site_addresses) or (),
+        parse_hosts(api_addresses) or (),
+    )
     print(f"Created the coordinator in {directory}.")
     print(f"The administrator's token is in {directory / network.CLIENT_CONFIG_NAME}.")
     if hosts is None:
@@ -75,8 +89,10 @@ def create_dataset(
 ) -> None:
     """Create a dataset with an empty roster."""
     schema = load_schema(schema_file)
-    OperatorClient(directory, timeout_s).create_dataset(schema, unit.value, vocabulary)
+    client = OperatorClient(directory, timeout_s)
+    client.create_dataset(schema, unit.value, vocabulary)
     print(f"Created dataset {schema.dataset}, with budgets in {unit}.")
+    print(format_default_margin(client.get_dataset(schema.dataset).default_margin, unit))
     print(f"Next: stickystats network roster {directory} --dataset {schema.dataset} --add SITE")
 
 
@@ -241,6 +257,8 @@ def _print_dataset(dataset: DatasetOverview) -> None:
         for site in dataset.sites
     ]
     print_table(["site", "membership", "snapshot", "has yet to", "state"], rows, text_count=5)
+    if dataset.default_margin.margin is not None:
+        print(format_default_margin(dataset.default_margin, dataset.unit))
     if dataset.holding_releases:
         _print_holding_releases(dataset)
         print("They finish once their sites are up. `network roster --abandon` ends them instead.")

@@ -13,6 +13,7 @@ from stickystats.cli.steward.coordinator_timeout import tolerate_coordinator_tim
 from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
+from stickystats.protocol.roster import MAX_MEMBERS
 from stickystats.site.server.methods import DatasetStatus, GetDataset
 from stickystats.site.state.commands import UnwatchSources, UpdatePolicy
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
@@ -67,6 +68,16 @@ def show_policy(
             "roster collude or omit their noise. Read docs/steward.md first.",
         ),
     ] = None,
+    max_dropped_sites: Annotated[
+        int | None,
+        typer.Option(
+            metavar="K",
+            min=0,
+            max=MAX_MEMBERS - 1,
+            help="Approve in advance any roster that omits at most K sites of the one that you "
+            "approved, and their return. Read docs/steward.md first.",
+        ),
+    ] = None,
     confirm_roster: Annotated[
         str | None,
         typer.Option(
@@ -93,6 +104,7 @@ def show_policy(
             requires_purpose,
             pooled_max_colluding=_parse_max_colluding(pooled_max_colluding),
             confirmed_roster_id=_parse_roster_id(confirm_roster),
+            max_dropped_sites=max_dropped_sites,
         )
         if command != UpdatePolicy(dataset):
             with tolerate_coordinator_timeout():
@@ -187,6 +199,15 @@ def _describe_pooled_setting(policy: Policy) -> str:
     )
 
 
+def _describe_standing_approval(policy: Policy) -> str:
+    if not policy.max_dropped_sites or policy.approved_roster_id is None:
+        return "none"
+    return (
+        f"at most {policy.max_dropped_sites} sites of roster "
+        f"{policy.approved_roster_id.hex()[:12]} may be dropped"
+    )
+
+
 def _print_policy(status: DatasetStatus, as_json: bool) -> None:
     policy, unit = status.policy, status.budget["unit"]
     if as_json:
@@ -201,5 +222,6 @@ def _print_policy(status: DatasetStatus, as_json: bool) -> None:
         ["blocked analysts", ", ".join(policy.blocked_analysts) or "none"],
         ["purpose", "required" if policy.requires_purpose else "optional"],
         ["pooled output", _describe_pooled_setting(policy)],
+        ["standing approval", _describe_standing_approval(policy)],
     ]
     print_table(["setting", "value"], rows, text_count=2)

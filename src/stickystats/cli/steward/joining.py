@@ -27,7 +27,7 @@ from stickystats.query.schema.model import (
     decode_schema,
     encode_schema,
 )
-from stickystats.site.state.offers import Approval
+from stickystats.site.state.steward.offers import Approval
 from stickystats.steward import operations as steward
 from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 
@@ -178,6 +178,7 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
     if (roster := approval.roster) is not None:
         offer["roster"] = _describe_roster(approval.previous_roster, roster)
         offer["roster"]["is_transitional"] = approval.is_transitional
+        offer["roster"]["is_optional"] = approval.is_optional
     if approval.schemas:
         count = approval.previous_schema_count
         schema = _describe_schema(approval.schemas[-1])
@@ -258,6 +259,8 @@ def _print_roster(roster: dict[str, Any]) -> None:
     print(f"\nRoster version {roster['version']}, id {roster['id']}")
     if roster.get("is_transitional"):
         print("Transitional: offered to finish the releases in progress at the roster change.")
+    if roster.get("is_optional"):
+        print("Optional: your standing approval covers it. Approve it only for a permanent drop.")
     rows = [list(site.values()) for site in roster["sites"]]
     print_table(["site", "key fingerprint", "change"], rows, text_count=3)
 

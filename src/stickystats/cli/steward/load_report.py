@@ -39,7 +39,7 @@ def print_load_warnings(report: "LoadReport") -> None:
 def print_event_counts(report: "LoadReport") -> None:
     for name, table in report.events.items():
         print(f"  {name}: {table.event_count:,} events")
-    for name in report.missing_tables:
+    for name in report.missing_inputs:
         print(f"  {name}: missing")
 
 

@@ -27,10 +27,11 @@ from stickystats.cli.steward.load_report import (
     print_load_warnings,
     print_validation_report,
 )
-from stickystats.privacy.amounts import format_amount, parse_amount, parse_cost
+from stickystats.privacy.amounts import format_amount, parse_cost
 from stickystats.query.schema.model import load_schema
 from stickystats.steward import operations as steward
 from stickystats.steward.client import DEFAULT_TIMEOUT_S
+from stickystats.steward.forecast import forecast_budget, get_remaining_budget
 from stickystats.store.options import LoadOptions
 
 app = typer.Typer(
@@ -207,21 +208,30 @@ def show_budget(
         str | None,
         typer.Option("--set", metavar="UNIT=AMOUNT", help="The new total, such as epsilon=20."),
     ] = None,
+    includes_forecast: Annotated[
+        bool, typer.Option("--forecast", help="Add the rate of spending to the JSON too.")
+    ] = False,
     as_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Show the budget from the site's own ledger, or change its total."""
+    """Show the budget from the site's own ledger and when it would end, or change its total."""
     if total is not None:
         with tolerate_coordinator_timeout():
             steward.set_budget(site_directory, dataset, parse_cost(total), timeout_s)
-    budget = steward.get_budget(site_directory, dataset, timeout_s)
+    status = steward.get_dataset_status(site_directory, dataset, timeout_s)
+    budget, forecast = status.budget, forecast_budget(status)
     if as_json:
-        print_json(budget)
+        print_json({**budget, "forecast": forecast} if includes_forecast else budget)
         return
-    spent = parse_amount(budget["charged"]) + parse_amount(budget["reserved"])
-    remaining = format_amount(parse_amount(budget["total"]) - spent)
-    header, row = ["dataset", *budget, "remaining"], [dataset, *budget.values(), remaining]
-    print_table(header, [row], text_count=2)
+    remaining = get_remaining_budget(budget)
+    row = [dataset, *budget.values(), format_amount(remaining)]
+    print_table(["dataset", *budget, "remaining"], [row], text_count=2)
+    period = "today" if forecast.day_count == 1 else f"over the last {forecast.day_count} days"
+    print(f"Rate of spending {period}: {budget['unit']} {forecast.daily_spending} a day.")
+    if remaining <= 0:
+        print("The budget is exhausted.")
+    elif forecast.exhaustion_date is not None:
+        print(f"At that rate, the budget ends on {forecast.exhaustion_date}.")
 
 
 @app.command("ledger")

@@ -49,7 +49,7 @@ class Analysis(Cells):
             for array in derived.estimate_counts(groups.sums[:, :-1], groups.noise)
         ]
         groups = groups._replace(inner=Column("step", [ALL_ROWS_LABEL, *(names or cases)]))
-        title = "rows that remain after each exclusion"
+        title = "rows that remain after each exclusion; a step keeps rows whose case is null"
         table = build_table(
             title, groups, Estimates(*(array.T for array in steps)), is_additive=True
         )

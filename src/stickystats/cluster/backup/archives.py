@@ -57,7 +57,7 @@ from stickystats.cluster.provisioning.groups import (
 from stickystats.cluster.provisioning.staging import stage_directory
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
-from stickystats.consensus.overlay import Overlay
+from stickystats.consensus.storage.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
@@ -86,12 +86,12 @@ from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
 from stickystats.site.server.backup_marker import write_backup_marker
-from stickystats.site.server.builds import UNKNOWN_BUILDS, BuildRecords
 from stickystats.site.server.keys_file import load_keys
 from stickystats.site.server.methods import RecordBuild
-from stickystats.site.state.administration import OutdatedKeys
+from stickystats.site.server.storage.builds import UNKNOWN_BUILDS, BuildRecords
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 from stickystats.site.state.model import SiteState
+from stickystats.site.state.steward.administration import OutdatedKeys
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0

@@ -28,6 +28,8 @@ from stickystats.runtime.config import (
 from stickystats.runtime.net.rpc import GroupClient, RpcError
 
 STATUS_TIMEOUT_S = 5.0
+# A TLS handshake takes this process about 2 ms, so 3,000 concurrent calls would all time out.
+MAX_CONCURRENT_CALLS = 400
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 
@@ -256,6 +258,7 @@ class StatusClient:
     def __init__(self, configs: Sequence[GroupConfig] = ()) -> None:
         self._configs = {config.group: config for config in configs}
         self._clients: dict[str, GroupClient] = {}
+        self._call_slots = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
 
     async def __aenter__(self) -> Self:
         raise_open_file_limit()
@@ -308,9 +311,10 @@ class StatusClient:
     async def call(
         self, node: Node, method: str, payload: bytes = b"", timeout_s: float | None = None
     ) -> Any:
-        response = await self._get_client(node).call(
-            node.name, method, payload, timeout_s or STATUS_TIMEOUT_S
-        )
+        async with self._call_slots:
+            response = await self._get_client(node).call(
+                node.name, method, payload, timeout_s or STATUS_TIMEOUT_S
+            )
         return msgspec.msgpack.decode(response)
 
     async def _get_status(self, node: Node) -> NodeStatus:

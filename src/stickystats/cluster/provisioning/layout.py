@@ -4,7 +4,7 @@ The groups are made as `network init` and `site init` make them. Since one perso
 directory, the registrations and approvals go into the genesis files instead of over the network.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from stickystats.cluster.monitoring.status import list_nodes
@@ -26,7 +26,7 @@ from stickystats.privacy.amounts import Cost
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
 from stickystats.query.schema.model import Schema, load_schema
 from stickystats.runtime.config import COORDINATOR_GROUP, GROUP_CONFIG_NAME
-from stickystats.site.state.offers import Approval
+from stickystats.site.state.steward.offers import Approval
 from stickystats.store.vocabulary.blocks import open_complete_file
 from stickystats.store.vocabulary.directory import VocabularyDirectory
 
@@ -46,18 +46,25 @@ def init_cluster(
     hosts: Sequence[str] | None = None,
     fault_rate: float = 0.0,
     vocabulary_path: Path | None = None,
+    vocabulary_datasets: Collection[str] | None = None,
 ) -> None:
     """Create a cluster with one dataset per schema, each with `budget` at every site.
 
     Ports are consecutive from `base_port`, the API's first, or else free ports of this machine.
-    Replicas go to `hosts` in rotation; the API then uses TLS.
+    Replicas go to `hosts` in rotation; the API then uses TLS. The vocabulary is pinned in
+    `vocabulary_datasets`, by default in every dataset.
     """
     directory = Path(directory).absolute()
     discard_incomplete_files(directory)
     _check_arguments(directory, site_count, replica_count, coordinator_count, fault_rate)
     schemas = _load_schemas([schema_path] if isinstance(schema_path, str | Path) else schema_path)
     vocabulary = open_complete_file(Path(vocabulary_path)) if vocabulary_path else None
-    schemas = [pin_vocabulary(schema, vocabulary) for schema in schemas]
+    schemas = [
+        pin_vocabulary(schema, vocabulary)
+        if vocabulary_datasets is None or schema.dataset in vocabulary_datasets
+        else schema
+        for schema in schemas
+    ]
     if vocabulary is None and any(schema.vocabulary for schema in schemas):
         raise ValueError("a schema pins a vocabulary; give its file with --vocabulary")
     port_count = PORTS_PER_COORDINATOR * coordinator_count + site_count * replica_count

@@ -2,11 +2,11 @@
 
 import itertools
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from stickystats.cluster.provisioning.groups import CoordinatorAddresses, get_replica_names
 from stickystats.cluster.provisioning.ports import allocate_ports
-from stickystats.runtime.config import COORDINATOR_GROUP, format_address
+from stickystats.runtime.config import COORDINATOR_GROUP, format_address, parse_address
 
 LOOPBACK_HOST = "127.0.0.1"
 MAX_REPLICAS = 9
@@ -33,6 +33,7 @@ class Placement:
                 f"{65536 - port_count}, got {base_port}"
             )
         self.has_hosts = bool(hosts)
+        self._public_addresses: dict[str, Iterator[str]] = {}
         self._hosts = itertools.cycle(hosts or [LOOPBACK_HOST])
         self._ports = iter(
             allocate_ports(port_count)
@@ -40,13 +41,30 @@ class Placement:
             else range(base_port, base_port + port_count)
         )
 
+    def set_public_addresses(self, replica_count: int, **addresses: Sequence[str]) -> None:
+        """Give the coordinator replicas these `site` and `api` addresses, unless they are empty."""
+        for name, values in addresses.items():
+            if values and not (self.has_hosts and len(values) == replica_count):
+                raise ValueError(
+                    f"--{name}-addresses needs --hosts, and one HOST:PORT for each of the "
+                    f"{replica_count} replicas"
+                )
+        parsed = [parse_address(value) for values in addresses.values() for value in values]
+        if len(set(parsed)) < len(parsed):
+            raise ValueError("the site and API addresses must all differ in host or port")
+        self._public_addresses = {
+            name: iter(values) for name, values in addresses.items() if values
+        }
+
     def place_coordinators(self, count: int) -> dict[str, CoordinatorAddresses]:
         """The API ports come first, then each replica's group port and site port."""
         api_ports = list(itertools.islice(self._ports, count))
         replicas = {}
         for name, port in zip(get_replica_names(COORDINATOR_GROUP, count), api_ports, strict=True):
             host, ports = next(self._hosts), (next(self._ports), next(self._ports), port)
-            replicas[name] = CoordinatorAddresses(*(format_address(host, item) for item in ports))
+            addresses = CoordinatorAddresses(*(format_address(host, item) for item in ports))
+            public = {field: next(values) for field, values in self._public_addresses.items()}
+            replicas[name] = addresses._replace(**public)
         return replicas
 
     def place_site(self, site: str, replica_count: int) -> dict[str, str]:

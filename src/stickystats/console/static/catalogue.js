@@ -1,6 +1,7 @@
 // The catalogue page: saved releases, which cost nothing to read.
 
 import { waitForDelay, waitForJson } from "./api/calls.js";
+import { renderCohortLinks, searchItems } from "./cohort/library.js";
 import { rewordMessage, splitLocation } from "./request/messages.js";
 import {
   createBadge,
@@ -24,6 +25,7 @@ let lastVisit = null; // {key, search, scrollY}, for the history entry whose sta
 /** The results of one search, which are fetched a page at a time. */
 class CatalogueSearch {
   releases = [];
+  cohorts = null; // The saved cohorts that match the text, once fetched.
   fallbackReason = null; // Why the text is searched as words, unless it has the form of an id.
   #before = "";
   #parameterNames;
@@ -42,6 +44,7 @@ class CatalogueSearch {
 
   /** Yields after each call. The server bounds a call's work, so a rare term takes several. */
   async *fetchPage(signal) {
+    this.cohorts ??= await this.#fetchCohorts(signal);
     const targetCount = this.releases.length + PAGE_SIZE;
     for (let callCount = 0; callCount < MAX_CALLS_PER_PAGE; callCount++) {
       const limit = targetCount - this.releases.length;
@@ -50,6 +53,18 @@ class CatalogueSearch {
       this.releases.push(...page.releases);
       this.#before = page.next;
       yield page.releases;
+    }
+  }
+
+  /** A release's description has codes and no concept names, so a study is found by its title. */
+  async #fetchCohorts(signal) {
+    if (!this.text) return [];
+    try {
+      const items = await searchItems("cohort", this.text, signal);
+      return items.filter(({ dataset }) => !this.dataset || dataset === this.dataset);
+    } catch (error) {
+      if (error.code !== "invalid_request") throw error;
+      return []; // A filter can exceed the length limit of a cohort search.
     }
   }
 
@@ -82,15 +97,29 @@ function renderEntry(release, datasets) {
     "a.entry",
     { href: `#/releases/${release.id}` },
     createElement("span.descriptions", {}, descriptions),
-    createElement("span.hint", {}, `${release.dataset} · ${formatId(release.id)}`),
+    createElement(
+      "span.hint",
+      {},
+      [release.dataset, release.date, formatId(release.id)].filter(Boolean).join(" · "),
+    ),
     isCurrent ? createBadge("Current snapshot", "good") : createBadge("Older snapshot"),
   );
   return createElement("li", {}, link);
 }
 
+function renderCohorts(cohorts) {
+  return createElement(
+    "section",
+    { "aria-label": "Saved cohorts" },
+    createElement("h2", {}, "Saved cohorts"),
+    createHint("A cohort opens in the builder, with the answers that are saved for it."),
+    renderCohortLinks(cohorts),
+  );
+}
+
 export function showCatalogue(container, { datasets, signal: pageSignal }) {
   const oninput = () => startSearch(SEARCH_DELAY_MS);
-  const placeholder = "Filter, release id or words";
+  const placeholder = "Filter, release id, cohort title or words";
   const text = createInput({ type: "search", maxlength: 2000, placeholder, oninput });
   const dataset = createSelect([["", "All"], ...datasets.map(({ name }) => name)], { oninput });
   const note = createElement("div.optional");
@@ -107,8 +136,11 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
 
   function showCount() {
     const suffix = search.isComplete ? "" : " so far";
-    const { releases, fallbackReason } = search;
-    if (fallbackReason && !releases.length) {
+    const { releases, cohorts, fallbackReason } = search;
+    if (cohorts?.length) {
+      status.textContent = formatCount(releases.length, "release") + suffix;
+      setChildren(note, renderCohorts(cohorts));
+    } else if (fallbackReason && !releases.length) {
       const message = `${fallbackReason} No description${suffix} has these words either.`;
       setChildren(status, createElement("p.notice.warning", {}, message));
     } else {

@@ -1,18 +1,21 @@
-// Sign-in and routing. A page is `async (container, context)`, and stops when its signal aborts.
+// Routing. A page is `async (container, context)`, and stops when its signal aborts.
 
 import { showAnalysts } from "./analysts/page.js";
 import { waitForJson } from "./api/calls.js";
-import { getToken, setToken, signOut } from "./api/session.js";
+import { getToken } from "./api/session.js";
+import { endSession, finishSignOn } from "./api/sign-on.js";
 import { showCatalogue } from "./catalogue.js";
+import { showCohort } from "./cohort/page.js";
 import { showNetwork } from "./network.js";
 import { showRelease } from "./release/page.js";
 import { showRequest } from "./request/page.js";
+import { showSignInForms } from "./sign-in.js";
 import { followConnection } from "./ui/banner.js";
 import { createButton, createElement, createError, createHint, setChildren } from "./ui/dom.js";
-import { createField, createForm, createInput } from "./ui/fields.js";
 
 const PAGES = [
   { path: "request", title: "New request", show: showRequest },
+  { path: "cohort", title: "Cohort builder", show: showCohort },
   { path: "catalogue", title: "Catalogue", show: showCatalogue },
   { path: "network", title: "Network", show: showNetwork },
   { path: "analysts", title: "Analysts", show: showAnalysts, isForAdministrators: true },
@@ -26,27 +29,11 @@ let controller = new AbortController();
 
 function showSignIn(reason) {
   controller.abort();
-  const input = createInput({ type: "password", required: true, pattern: " *[!-~]+ *" });
-  const submitToken = () => {
-    setToken(input.value.trim());
-    showPage();
-  };
-  const form = createForm(
-    "form.card.sign-in",
-    submitToken,
-    createElement("h1", {}, "Sign in"),
-    createHint(
-      "Your token is in client.toml, or comes from an administrator. It stays in this tab.",
-    ),
-    createField("Token", input),
-    reason && createError(reason),
-    createElement("button.primary", {}, "Sign in"),
-  );
+  const { signal } = (controller = new AbortController());
   document.title = "Sign in · stickystats";
   setChildren(navigation);
   setChildren(account);
-  setChildren(main, form);
-  input.focus();
+  showSignInForms(main, { reason, signal, onToken: showPage });
 }
 
 function renderHeader(caller, currentPage) {
@@ -61,7 +48,7 @@ function renderHeader(caller, currentPage) {
   setChildren(
     account,
     name,
-    createButton("Sign out", () => signOut(), "quiet"),
+    createButton("Sign out", endSession, "quiet"),
   );
 }
 
@@ -100,4 +87,4 @@ history.scrollRestoration = "manual";
 followConnection(document.querySelector("#banner"));
 addEventListener("hashchange", showPage);
 addEventListener("signout", (event) => showSignIn(event.detail));
-showPage();
+finishSignOn().then(showPage, showSignIn);

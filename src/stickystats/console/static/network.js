@@ -4,7 +4,6 @@ import { watchResources } from "./api/calls.js";
 import { formatSentence } from "./request/messages.js";
 import { renderAccount } from "./ui/accounts.js";
 import {
-  createBadge,
   createCard,
   createElement,
   createHeading,
@@ -12,22 +11,12 @@ import {
   createReleaseLink,
   refreshChildren,
 } from "./ui/dom.js";
+import { explainUnit } from "./ui/explanations.js";
 import { formatCount, formatId, formatRounded, formatTime } from "./ui/format.js";
+import { renderHealth } from "./ui/sites.js";
 import { createTable } from "./ui/tables.js";
 
 const PATHS = ["/v1/me", "/v1/datasets", "/v1/pending"];
-const SITE_STATES = {
-  serving: ["Up"],
-  unreachable: ["Down"],
-  incompatible_version: ["Incompatible version", "It or the coordinator must upgrade."],
-  restoring: ["Restoring", "Its steward has yet to finish a restore."],
-  unpublished: ["No snapshot", "Its steward has yet to publish."],
-  paused: ["Paused", "Its steward has paused releases."],
-  data_drift: ["Data drift", "Its source files changed, so it refuses new releases."],
-  source_unavailable: ["Source unavailable", "Releases wait until it can read its source files."],
-  store_missing: ["Store missing", "Its steward must publish the snapshot again."],
-  budget_exhausted: ["Budget spent", "It answers only statistics that it has already released."],
-};
 
 function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
   const limits = [
@@ -40,11 +29,6 @@ function describePolicy({ policy, pooled_max_colluding: maxColluding }) {
     Number.isInteger(maxColluding) && `pooled if at most ${maxColluding} collude`,
   ];
   return limits.filter(Boolean).join("; ") || "–";
-}
-
-function renderHealth({ state }) {
-  const [label, hint] = SITE_STATES[state] ?? [state];
-  return [createBadge(label, state === "serving" ? "good" : "bad"), hint && createHint(hint)];
 }
 
 function renderSites({ unit, sites }) {
@@ -62,7 +46,7 @@ function renderSites({ unit, sites }) {
   ]);
   const titles = ["Site", "Health", "Snapshot", "As of", `Budget (${unit})`];
   if (approximate) titles.push(`Epsilon at delta ${approximate.delta.toExponential()}`);
-  return createTable([...titles, "Policy"], rows);
+  return createElement("div.network", {}, createTable([...titles, "Policy"], rows));
 }
 
 function renderDataset(dataset, quota) {
@@ -79,6 +63,7 @@ function renderDataset(dataset, quota) {
     ),
     quota && createElement("p.row.quota", {}, quotaTitle, renderAccount(quota)),
     renderSites(dataset),
+    explainUnit(unit),
   );
 }
 

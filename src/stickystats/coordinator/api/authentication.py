@@ -3,6 +3,7 @@
 from contextlib import suppress
 from typing import NamedTuple
 
+from stickystats.coordinator.api.access_log import FailureLog
 from stickystats.coordinator.api.backend import Backend, get_time_ms
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.messages import ApiRequest, CheckAccess
@@ -39,6 +40,7 @@ class Authenticator:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._limiter = RateLimiter(REQUESTS_PER_S, REQUEST_BURST)
+        self._failures = FailureLog()
 
     async def authenticate_caller(self, request: ApiRequest) -> Caller:
         """Take the read barrier for `request`, check its token and apply the rate limit."""
@@ -64,7 +66,12 @@ class Authenticator:
 
     async def confirm_token(self, token_hash: bytes) -> Caller:
         await self._backend.wait_for_revocations()
-        return self._get_caller(token_hash)
+        try:
+            return self._get_caller(token_hash)
+        except Refused as error:
+            if error.refusal.code == "unauthenticated":
+                self._failures.log_failure("token_rejected", reason=error.refusal.detail)
+            raise
 
     def discount_repeat(self, caller: Caller) -> None:
         self._limiter.refund_tokens(caller.name, 1 - REPEAT_TOKEN_COUNT)
@@ -72,10 +79,13 @@ class Authenticator:
     async def authenticate_administrator(self, request: ApiRequest) -> Caller:
         caller = await self.authenticate_caller(request)
         if not caller.is_administrator:
+            self._failures.log_failure("call_forbidden", analyst=caller.name, route=request.route)
             raise Problem("forbidden", f"analyst {caller.name!r} is not an administrator")
         is_revocation = request.route.startswith("DELETE ") and request.route.endswith("/token")
         if not (request.route.startswith("GET ") or is_revocation):
             self._backend.require_site_reports()
+        if not request.route.startswith("GET "):
+            request.administrator = caller.name
         return caller
 
     async def _identify_token(self, token_hash: bytes) -> Caller:

@@ -8,7 +8,7 @@ from typing import Any
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.state.commands import Call, Command
+from stickystats.coordinator.state.commands import Admit, Call, Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
 from stickystats.runtime.host import Host
@@ -25,6 +25,10 @@ MAX_LONG_POLLS = 20_000
 BARRIERS_PER_S = 500
 BARRIER_BURST = 16
 MIN_TIMER_DELAY_S = 0.001  # uvloop rounds a shorter delay to zero.
+# A log entry waits for those before it, so each replica spaces its large admissions at this rate.
+LARGE_ADMISSION_BYTES_PER_S = 4 << 20
+MIN_LARGE_ADMISSION_BYTES = 256 << 10
+MAX_ADMISSION_WAIT_S = 16.0  # So at most 64 MiB wait.
 COLD_START_MESSAGE = (
     "the coordinator has rebooted, so administrators' changes, invitations and new releases wait "
     "until sites have confirmed that it lost no revocation, or the operator runs "
@@ -52,6 +56,7 @@ class Backend:
         self._outstanding_barrier_count = 0
         self._fence_id, self._report_deadline_s = b"", 0.0
         self._barrier_limiter = RateLimiter(BARRIERS_PER_S, BARRIER_BURST)
+        self._next_large_admission_s = 0.0
         self._long_polls: set[asyncio.Future[bool]] = set()
         self._long_poll_counts: Counter[str | None] = Counter()  # By analyst.
 
@@ -107,6 +112,8 @@ class Backend:
 
     async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:
         """Replicate `command`, and return its outcome once it is applied on this replica."""
+        if isinstance(command, Admit):
+            await self._pace_admission(sum(map(len, command.definitions)))
         future: asyncio.Future[Outcome | None] = self.loop.create_future()
         self.host.wake()
         cancel = self.host.application.submit(
@@ -125,6 +132,15 @@ class Backend:
                 "it may still take effect",
             )
         return outcome
+
+    async def _pace_admission(self, size_bytes: int) -> None:
+        if size_bytes < MIN_LARGE_ADMISSION_BYTES:
+            return
+        now_s = self.loop.time()
+        if (wait_s := max(0.0, self._next_large_admission_s - now_s)) > MAX_ADMISSION_WAIT_S:
+            raise Problem("unavailable", "too many large requests are waiting for admission")
+        self._next_large_admission_s = now_s + wait_s + size_bytes / LARGE_ADMISSION_BYTES_PER_S
+        await asyncio.sleep(wait_s)
 
     async def apply_command(self, command: Command, call: Call | None) -> Outcome:
         """As `submit_command`, but raise `Problem` if the command is refused."""

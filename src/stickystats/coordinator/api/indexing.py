@@ -81,14 +81,22 @@ class CatalogueIndex:
             path.unlink(missing_ok=True)
         await self._backend.wait_for_read_barrier()
         self.size, self._verified_machine = 0, self._backend.machine
+        segments = await asyncio.to_thread(list_segments, str(self.path))
+        bounds = [0, *(stop for stop, _ in segments)]
         # A quorum override replaces entries, and a recovery adds the same ones in another order.
-        for stop, digest in await asyncio.to_thread(list_segments, str(self.path)):
-            numbers = range(self.size, min(stop, self._backend.machine.state.catalogue_size))
+        for first, (stop, digest) in reversed(list(zip(bounds, segments, strict=False))):
+            numbers = range(first, min(stop, self._backend.machine.state.catalogue_size))
             entries = await read_batch(self._backend, numbers)
-            if self.size + len(entries) != stop or hash_entries(entries.values()) != digest:
+            if not entries or max(entries) + 1 != stop or self._hash_batch(entries) != digest:
                 raise DamagedIndex(f"{self.path} belongs to another history")
-            self.size = stop
+            if self._backend.machine.archive.get_catalogue_digest(stop - 1):
+                break
             await asyncio.sleep(0)
+        self.size = bounds[-1]
+
+    def _hash_batch(self, entries: dict[int, CatalogueEntry]) -> bytes:
+        catalogue_digest = self._backend.machine.archive.get_catalogue_digest(max(entries))
+        return hash_entries(entries.values(), catalogue_digest)
 
     def _is_verified(self) -> bool:
         """A state transfer replaces the machine, and can replace its history."""
@@ -100,7 +108,8 @@ class CatalogueIndex:
         if self._backend.machine.state.catalogue_size < first + BATCH_SIZE:
             return False
         entries = await read_batch(self._backend, range(first, first + BATCH_SIZE))
-        job = partial(append_segment, str(self.path), first, list(entries.values()))
+        digest = self._hash_batch(entries)
+        job = partial(append_segment, str(self.path), first, list(entries.values()), digest)
         await self._pool.run_job(job, is_heavy=True)
         self.size = first + len(entries)
         return True

@@ -81,6 +81,7 @@ class ApiRequest(msgspec.Struct):
     call: Call | None = None
     prepaid_bytes: int = 0  # The `body_size_bytes` of this request's `CheckAccess`.
     source_digest: bytes = b""  # Of a release request. The replica sets it, to follow redirects.
+    administrator: str = ""  # The replica sets it, to log an administrator's change.
 
 
 class ApiResponse(msgspec.Struct):

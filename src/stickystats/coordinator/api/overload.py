@@ -18,7 +18,7 @@ from contextlib import contextmanager
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.state.admission.open_requests import (
     MAX_OPEN_REQUESTS_PER_ANALYST,
-    SHARED_OPEN_REQUESTS,
+    SHARED_CAPACITY,
 )
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol.messages import Refusal
@@ -28,7 +28,7 @@ MIN_RUNNING_CAPACITY = 1024
 # rate delays requests instead of rejecting them.
 RUNNING_CAPACITY_S = 3.0
 THROUGHPUT_HALF_LIFE_S = 10.0
-OPEN_CAPACITY = SHARED_OPEN_REQUESTS
+OPEN_CAPACITY = SHARED_CAPACITY.request_count
 MIN_COUNTED_BACKLOG = MAX_OPEN_REQUESTS_PER_ANALYST  # A smaller backlog reaches no limit.
 RECOUNT_INTERVAL_S = 0.05
 
@@ -59,7 +59,8 @@ class LoadShedder:
         # By analyst: requests that this replica is replicating.
         self._arriving_counts: Counter[str] = Counter()
         self._arriving_count = 0
-        self._delayed_ids: set[bytes] = set()
+        # By network snapshot id: the last `Request.sequence` at which one of its sites was down.
+        self._outage_sequences: dict[bytes, int] = {}
         self._open_counts: Counter[str] = Counter()
         self._running_counts: Counter[str] = Counter()
         self._open_share = self._running_share = math.inf
@@ -112,19 +113,27 @@ class LoadShedder:
 
     def _recount_requests(self) -> None:
         machine = self._get_machine()
-        requests, network_ids = machine.state.requests, machine.admission.open_network_counts
-        self._delayed_ids = {key for key in self._delayed_ids if key in requests}
-        if down_ids := {item for item in network_ids if not self._is_network_up(item)}:
-            self._delayed_ids.update(
-                key for key, request in requests.items() if request.network_snapshot_id in down_ids
-            )
+        state, network_ids = machine.state, machine.admission.open_network_counts
+        sequences = self._outage_sequences
+        for network_id in network_ids:
+            if not self._is_network_up(network_id):
+                sequences[network_id] = state.last_request_sequence
         self._open_counts = machine.admission.open_counts.copy()
         self._open_counts.update(self._arriving_counts)
         self._running_counts = self._open_counts.copy()
-        self._running_counts.subtract(Counter([requests[key].analyst for key in self._delayed_ids]))
+        if sequences:
+            running = [
+                request.analyst
+                for request in state.requests.values()
+                if request.sequence > sequences.get(request.network_snapshot_id, -1)
+            ]
+            self._running_counts = Counter(running) + self._arriving_counts
+            if len(running) == len(state.requests) and not state.first_spilled_sequence:
+                sequences.clear()
         capacity = max(MIN_RUNNING_CAPACITY, int(RUNNING_CAPACITY_S * self._peak_throughput_per_s))
         self._running_share = compute_fair_share(self._running_counts.values(), capacity)
         self._open_share = compute_fair_share(self._open_counts.values(), OPEN_CAPACITY)
-        # Only delayed requests are counted one by one, so many of them are counted less often.
-        interval_s = RECOUNT_INTERVAL_S * max(1, len(self._delayed_ids) / MIN_RUNNING_CAPACITY)
+        # Only after an outage are requests counted one by one, and many of them less often.
+        visited_count = len(state.requests) if sequences else 0
+        interval_s = RECOUNT_INTERVAL_S * max(1, visited_count / MIN_RUNNING_CAPACITY)
         self._recount_time_s = self._get_time_s() + interval_s

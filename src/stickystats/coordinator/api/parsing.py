@@ -25,9 +25,13 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_bounded,
 )
 from stickystats.coordinator.state.accounting.restrictions import list_older_schemas
-from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Saved
+from stickystats.coordinator.state.archive import (
+    MAX_BYTES_WITHOUT_SOURCE,
+    Saved,
+)
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, get_source_digest
+from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
@@ -79,16 +83,60 @@ class BodyParser:
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
     ) -> tuple[Admit, ParsedBody]:
         """Make `request.parsed_body` valid for the snapshot that the request resolves to."""
+        parsed = request.parsed_body
+        name, pinned_id = (
+            (parsed.dataset, parsed.pinned_id) if parsed else read_target(request.body)
+        )
+        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
+        current_id = self._backend.machine.registry.get_dataset(name).network_snapshot_id
+
+        async def build_with_pin(selected_id: bytes | None) -> tuple[Admit, ParsedBody]:
+            command, parsed = await self._build_on_network(caller, request, target, selected_id)
+            if selected_id != pinned_id:
+                command = replace(command, lookup_network_id=current_id or b"")
+            return command, parsed
+
+        searched_ids, selected_id = self._select_networks(target)
+        for index, network_id in enumerate(searched_ids):
+            with suppress(InvalidRequest):
+                command, parsed = await build_with_pin(network_id if index else pinned_id)
+                if self._backend.machine.admission.checks.is_live(
+                    parsed.get_release_id(network_id)
+                ):
+                    return command, parsed
+        return await build_with_pin(selected_id)
+
+    def _select_networks(self, target: Admit) -> tuple[list[bytes], bytes | None]:
+        """Return the network snapshots to search, `target`'s first, and a new release's pin."""
+        machine, pinned_id = self._backend.machine, target.network_snapshot_id
+        try:
+            network_id = machine.admission.checks.resolve_network(target)
+        except Refused:
+            return [], pinned_id
+        archive = machine.archive
+        equivalent_ids = list_equivalent_networks(archive, network_id)
+        if len(equivalent_ids) < 2 or machine.admission.checks.find_bound_network(target):
+            return [], pinned_id
+        roster_id = machine.registry.get_dataset(target.dataset).roster_id
+        for equivalent_id in equivalent_ids if pinned_id else ():
+            if archive.get_network(equivalent_id).record.roster_id == roster_id:
+                pinned_id = equivalent_id
+        return list(dict.fromkeys([network_id, *equivalent_ids])), pinned_id
+
+    async def _build_on_network(
+        self, caller: Caller, request: ApiRequest, target: Admit, selected_id: bytes | None
+    ) -> tuple[Admit, ParsedBody]:
+        """The command pins `selected_id`, instead of the network snapshot of `target`."""
         body, parsed = request.body, request.parsed_body
-        name, pinned_id = (parsed.dataset, parsed.pinned_id) if parsed else read_target(body)
+        name, pinned_id = target.dataset, target.network_snapshot_id
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         schemas, form_version = dataset.schemas, get_form_version(dataset.lineage)
         inherited_release_count = dataset.inherited_release_count
         site_event_count = machine.admission.mechanisms.count_site_events()
-        target = Admit(caller.name, name, pinned_id, 0, (), (), "", idempotency_key)
+        target = replace(target, network_snapshot_id=selected_id)
         try:
-            network_id = machine.admission.resolve_network(target)
+            network_id = machine.admission.checks.resolve_network(target)
         except Refused:
             # An invalid request gets its own error, not one that invites a retry.
             site_count = len(machine.archive.get_roster(dataset.roster_id).members) or 1
@@ -102,7 +150,7 @@ class BodyParser:
             raise
         record = machine.archive.get_network(network_id).record
         version = record.schema_version if record.dataset == name else len(schemas)
-        site_count, cached = len(record.sites), parsed
+        site_count, cached = record.context[1], parsed
 
         async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
@@ -122,18 +170,18 @@ class BodyParser:
             self._backend.machine.archive.get_release(parsed.get_release_id(network_id)), Saved
         ):
             raise TooLarge(canonical.size_error)
-        if canonical.spelling_error and not self._backend.machine.admission.is_admitted(
+        if canonical.spelling_error and not self._backend.machine.admission.checks.is_admitted(
             parsed.get_release_id(network_id)
         ):
             raise InvalidRequest(canonical.spelling_error)
         request.source_digest = get_source_digest(canonical.source)
         needs_source = sum(map(len, canonical.definitions)) > MAX_BYTES_WITHOUT_SOURCE
         command = Admit(
-            *(caller.name, name, pinned_id, parsed.schema_version),
+            *(caller.name, name, selected_id, parsed.schema_version),
             definitions=canonical.definitions,
             costs=canonical.costs,
             purpose=canonical.purpose,
-            idempotency_key=idempotency_key,
+            idempotency_key=target.idempotency_key,
             site_count=parsed.pooling.site_count,
             value_count=canonical.value_count,
             token_hash=caller.token_hash,
@@ -193,9 +241,9 @@ class BodyParser:
             admission = self._backend.machine.admission
             if (version, site_count) == record.context:
                 own_id = release_id
-            elif admission.is_inherited(release_id, (version, site_count)) and not (
-                admission.is_inherited(release_id, record.context)
-                and admission.prefers_own_form(own_id, release_id)
+            elif admission.checks.is_inherited(release_id, (version, site_count)) and not (
+                admission.checks.is_inherited(release_id, record.context)
+                and admission.checks.prefers_own_form(own_id, release_id)
             ):
                 return parsed
         if has_fixed_costs:
@@ -249,7 +297,7 @@ class BodyParser:
                 if isinstance(candidate, ParsedBody):
                     candidates[candidate.get_release_id(network_id)] = candidate
         machine = self._backend.machine
-        if admitted_ids := list(filter(machine.admission.is_admitted, candidates)):
+        if admitted_ids := list(filter(machine.admission.checks.is_admitted, candidates)):
             return candidates[min(admitted_ids, key=machine.archive.get_admission_order)]
         if isinstance(result, InvalidRequest):
             raise result

@@ -9,6 +9,7 @@ import msgspec
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.commands import CALL_ID_BYTES, Call
+from stickystats.protocol.totals import FULL_VIEW, VIEWS
 from stickystats.query.errors import quote_input
 from stickystats.query.identity import hash_fields
 
@@ -35,6 +36,13 @@ def get_wait_s(request: ApiRequest) -> float:
         detail = f"`wait` must be from 0 to {MAX_WAIT_S:g} seconds, got {quote_input(text)}"
         raise Problem("invalid_request", detail)
     return float(text)
+
+
+def get_view(request: ApiRequest) -> str:
+    if (view := request.query.get("view", FULL_VIEW)) not in VIEWS:
+        detail = f"`view` must be {' or '.join(VIEWS)}, got {quote_input(view)}"
+        raise Problem("invalid_request", detail)
+    return view
 
 
 def get_integer_parameter(

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from stickystats.coordinator.api.bodies import outcomes
 from stickystats.coordinator.api.messages import ApiResponse
 from stickystats.protocol.messages import Refusal
 
@@ -35,7 +36,7 @@ class Problem(Exception):
         *,
         sites: Sequence[str] = (),
         retry_after_s: float = 1.0,
-        earlier: dict[str, str] | None = None,
+        earlier: outcomes.EarlierRelease | None = None,
     ) -> None:
         super().__init__(detail)
         self.code = code
@@ -45,7 +46,7 @@ class Problem(Exception):
         self.retry_after_s = retry_after_s
 
 
-def describe_earlier_release(ids: tuple[bytes, bytes] | None) -> dict[str, str] | None:
+def describe_earlier_release(ids: tuple[bytes, bytes] | None) -> outcomes.EarlierRelease | None:
     return None if ids is None else {"id": ids[0].hex(), "snapshot": ids[1].hex()}
 
 
@@ -72,7 +73,7 @@ def create_json_response(
 
 def create_problem_response(problem: Problem, status: int | None = None) -> ApiResponse:
     status = status or _STATUS_BY_CODE.get(problem.code, 409)
-    fields = {
+    fields: outcomes.Problem = {
         "type": "about:blank",
         "title": HTTPStatus(status).phrase,
         "status": status,

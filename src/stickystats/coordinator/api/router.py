@@ -1,20 +1,29 @@
 """Answers the calls of a replica's front ends, and maps exceptions to problem documents."""
 
 import logging
+from functools import partial
 from hashlib import sha256
 from urllib.parse import urlencode
 
 from stickystats.consensus.errors import DamagedState
+from stickystats.coordinator.api.access_log import log_administrator_call
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.endpoints.analysts import AnalystHandlers
 from stickystats.coordinator.api.endpoints.catalogue import CatalogueHandlers
 from stickystats.coordinator.api.endpoints.codes import CodeHandlers
+from stickystats.coordinator.api.endpoints.cohort_designs import (
+    PLAN_ROUTE,
+    TABLES_ROUTE,
+    CohortDesignHandlers,
+)
 from stickystats.coordinator.api.endpoints.datasets import DatasetHandlers
 from stickystats.coordinator.api.endpoints.estimates import EstimateHandlers
+from stickystats.coordinator.api.endpoints.library import LibraryHandlers
 from stickystats.coordinator.api.endpoints.releases import ReleaseHandlers
 from stickystats.coordinator.api.endpoints.saved_releases import SavedReleaseHandlers
+from stickystats.coordinator.api.endpoints.sign_on import SignOnHandlers
 from stickystats.coordinator.api.endpoints.status import StatusHandlers
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.indexing import CatalogueIndex
@@ -46,7 +55,12 @@ logger = logging.getLogger(__name__)
 EXPANDED_BODY_CACHE_BYTES = 16 << 20
 # The final refusals of an authenticated caller that a handler decides without a log entry.
 _LOGGED_CODES = ("invalid_request", "not_found", "too_large", "idempotency_conflict")
-_READING_POST_ROUTES = ("POST /v1/estimates", "POST /v1/releases/{id}/intervals")
+_READING_POST_ROUTES = (
+    PLAN_ROUTE,
+    TABLES_ROUTE,
+    "POST /v1/estimates",
+    "POST /v1/releases/{id}/intervals",
+)
 
 
 def _convert_error(error: Exception) -> Problem:
@@ -90,19 +104,32 @@ class Router:
         self.releases = ReleaseHandlers(backend, authenticator, waiting_sites, parser)
         # By the digest of a body. Front ends cache the others; see `ParsedBody.is_expanded`.
         self.expanded_bodies: SizedCache[bytes, ParsedBody] = SizedCache(EXPANDED_BODY_CACHE_BYTES)
+        library = LibraryHandlers(backend, authenticator, queues, get_vocabulary)
         self.routes: Routes = {
             **self.releases.get_routes(),
             **EstimateHandlers(backend, authenticator, parser, queues).get_routes(),
             **CatalogueHandlers(backend, authenticator, queues, index).get_routes(),
             **SavedReleaseHandlers(backend, authenticator, queues).get_routes(),
-            **StatusHandlers(backend, authenticator).get_routes(),
+            **StatusHandlers(backend, authenticator, queues).get_routes(),
             **DatasetHandlers(backend, authenticator).get_routes(),
             **CodeHandlers(backend, authenticator, queues, get_vocabulary).get_routes(),
+            **CohortDesignHandlers(
+                backend, authenticator, queues, get_vocabulary, self.releases.read_document
+            ).get_routes(),
+            **library.get_routes(),
             **AnalystHandlers(backend, authenticator).get_routes(),
+            **SignOnHandlers(backend, authenticator).get_routes(),
         }
+        for route in ("POST /v1/releases", "POST /v1/estimates"):
+            self.routes[route] = partial(library.resolve_names, self.routes[route])
 
     async def handle_call(self, call: ApiCall) -> ApiResponse:
-        response = await self._answer_with_body_cache(call)
+        response = None
+        try:
+            response = await self._answer_with_body_cache(call)
+        finally:  # A change can take effect although its caller disconnects.
+            if isinstance(call, ApiRequest) and call.administrator:
+                log_administrator_call(call, None if response is None else response.status)
         if self._moves:
             urls = {name: move.api_origin for name, move in sorted(self._moves.items())}
             header = {MOVED_REPLICAS_HEADER: urlencode(urls, safe=":/")}

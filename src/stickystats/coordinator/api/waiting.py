@@ -44,14 +44,15 @@ class WaitingSites:
 
     def _get_local_sites(self, release_id: bytes) -> list[str]:
         coordinator, machine = self._backend.host.application, self._backend.machine
-        request = machine.state.requests.get(release_id)
+        request = machine.admission.queue.find_request(release_id)
         if request is None:
             return []
         sites = coordinator.get_waiting_sites(request)
         down_sites = [site for site in sites if not coordinator.is_site_up(site)]
         if down_sites or not sites or coordinator.driver is None:
             return down_sites
-        if coordinator.driver.get_round_age_ms(request) < STALLED_ROUND_MS:
+        driver = coordinator.driver
+        if driver.progress.get_round_age_ms(request, driver.now_ms) < STALLED_ROUND_MS:
             return list(machine.archive.get_network(request.network_snapshot_id).record.sites)
         if release_id not in self._samples:
             self._samples[release_id] = sites

@@ -1,10 +1,15 @@
 """Creates the body of each call from the attempts of a batch."""
 
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
 from stickystats.coordinator.commit.assembly.reply_sizes import ReplySizes
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
@@ -47,7 +52,7 @@ class CallBuilder:
                 request.requesters[0].purpose,
                 tuple(request.supersedes),
                 self._get_schema_version(request),
-                vote_signatures=b"".join(request.vote_signatures.values()),
+                vote_signatures=b"".join(request.votes.signatures.values()),
                 restrictions=request.restrictions,
             )
             for request in (attempt.request for attempt in batch)
@@ -64,7 +69,7 @@ class CallBuilder:
             tuple(request.attempt for request in requests),
             self._reply_sizes.select_packed_sizes(batch),
             collectors,
-            {request.attempt: self._create_decision(request) for request in requests},
+            {request.attempt: self.create_decision(request) for request in requests},
         )
 
     def create_abort(self, batch: list[Attempt], links: Links) -> messages.Abort:
@@ -82,12 +87,29 @@ class CallBuilder:
             tuple(numbers),
             keeps_charge,
             self._get_floor(dataset, links),
+            tuple(
+                request.attempt
+                for request in (attempt.request for attempt in batch)
+                if request.is_decided and request.attempt in self._state.reopened_attempts
+            ),
         )
 
-    def _create_decision(self, request: Request) -> messages.Decision:
+    def create_settlement_aborts(self, site: str) -> Iterator[messages.Abort]:
+        """The site can charge a reopened attempt without a commit, so a repair needs its payers."""
+        for abort in settlement.create_aborts(self._state, self._archive, self._state.sites[site]):
+            payers = {
+                number: self._sign_settlement_payers(site, abort.dataset, number)
+                for number in abort.reopened_attempts
+            }
+            yield replace(abort, payers=payers)
+
+    def create_decision(self, request: Request) -> messages.Decision:
         schemas, release_id = self._state.datasets[request.dataset].schemas, request.release_id
-        is_inherited = request.supersedes or request.inherited_schema_version
+        is_inherited = request.supersedes or request.form.inherited_schema_version
         contexts = self._archive.list_inherited_contexts(release_id) if is_inherited else []
+        record = self._archive.get_network(request.network_snapshot_id).record
+        if record.missing_sites and record.context not in contexts:
+            contexts = [*contexts, record.context]  # A repair cannot derive it from the roster.
         decision = messages.Decision(
             request.analyst,
             self._machine.admission.ledger.payers.list_earlier_payers(request),
@@ -96,9 +118,23 @@ class CallBuilder:
         )
         return self._signer.sign_decision(request.attempt, release_id, decision)
 
+    def _sign_settlement_payers(
+        self, site: str, dataset: str, number: int
+    ) -> messages.SignedPayers:
+        state, archive = self._state, self._archive
+        record = archive.get_unsettled_attempt(number)
+        entry = messages.ChargedStatistics(
+            dataset,
+            archive.get_network(record.network_snapshot_id).snapshots_by_site[site],
+            record.definitions,
+            restricted_ids=messages.get_restricted_ids(record.restrictions, site),
+        )
+        decision = settlement.create_settlement_decision(archive, state.sites[site], number)
+        return self._signer.sign_payers(site, state.datasets[dataset], entry, decision)
+
     def _get_schema_version(self, request: Request) -> int:
         network = self._archive.get_network(request.network_snapshot_id)
-        return request.inherited_schema_version or network.record.schema_version
+        return request.form.inherited_schema_version or network.record.schema_version
 
     def _get_floor(self, dataset: str, links: Links) -> int:
         """A site must remember an attempt until it is closed, and that site has settled it."""

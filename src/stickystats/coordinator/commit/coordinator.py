@@ -75,9 +75,7 @@ class Coordinator:
         self._get_time_ms = get_time_ms
         self._now_ms = 0.0
         self._submissions = Submissions(group, origin, get_time_ms)
-        self._collector = collection.ReplyCollector(
-            group, lambda: self.machine.archive, start_assembly
-        )
+        self._collector = collection.ReplyCollector(group, lambda: self.machine, start_assembly)
         self._slice_caller = SliceCaller(group, self.get_link)
         self._watchers: dict[bytes, dict[Callable[[], None], None]] = {}
         self._closed_ids: list[bytes] = []
@@ -124,9 +122,10 @@ class Coordinator:
 
     def get_waiting_sites(self, request: Request) -> list[str]:
         """Return the sites that delay `request`. A follower knows only which sites are down."""
-        unanswered = None if self.driver is None else self.driver.get_unanswered_sites(request)
-        if unanswered is not None:
-            return unanswered
+        if self.driver is not None:
+            unanswered = self.driver.progress.get_unanswered_sites(request, self._now_ms)
+            if unanswered is not None:
+                return unanswered
         sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
         outdated = self.machine.registry.list_outdated_sites(request.dataset)
         sites = tuple(site for site in sites if site not in request.dropped_sites)
@@ -146,18 +145,18 @@ class Coordinator:
 
     def on_reserved(self, request: Request) -> None:
         if self.driver is not None:
-            self.driver.add_request(request)
+            self.driver.queue.add_request(request, self._now_ms)
 
     def on_withdrawn(self, request: Request) -> None:
         if not request.active_requesters:
             self._closed_ids.append(request.release_id)
         if self.driver is not None:
-            self.driver.withdraw_request(request)
+            self.driver.interrupt_attempt(request, "withdrawn")
 
     def on_closed(self, request: Request) -> None:
         self._closed_ids.append(request.release_id)
         if self.driver is not None and request.attempt:
-            self.driver.remove_request(request)
+            self.driver.interrupt_attempt(request, "closed")
 
     def restore(self, state: bytes | None) -> None:
         self.machine = RecoveryMachine(self._group.records, state, self)
@@ -197,6 +196,8 @@ class Coordinator:
                     self.driver.on_link_up(self.get_link(site))
         elif isinstance(entry, commands.RecordVotes) and self.driver is not None:
             self.driver.on_votes_recorded(entry.call_id)
+        elif isinstance(entry, commands.CloseBatch) and self.driver is not None:
+            self.driver.publisher.on_positions_applied(entry.positions)
         elif isinstance(entry, commands.SaveDocumentPart) and self.driver is not None:
             self.driver.publisher.on_part_applied(entry)
         self._submissions.on_applied(entry, self.machine.state)
@@ -275,7 +276,7 @@ class Coordinator:
             return
         link = self.get_link(peer.group)
         if isinstance(message, messages.Reply):
-            self._receive_reply(link, message)
+            self._receive_reply(peer, link, message)
         elif isinstance(message, messages.Status):
             self._receive_status(peer, link, message, len(payload))
         elif self.repairs is None or not self._has_incarnation():
@@ -332,9 +333,12 @@ class Coordinator:
             output += self._flush_acknowledgements(self.driver)
         return output + self.driver.flush()
 
-    def _receive_reply(self, link: Link, reply: messages.Reply) -> None:
+    def _receive_reply(self, peer: Peer, link: Link, reply: messages.Reply) -> None:
         is_relayed = self._slice_caller.add_reply(link.name, reply, self._now_ms)
         if self.driver is not None and not is_relayed:
+            if reply.position is not None:  # A failure returns without the site's work.
+                max_delay_ms = link.min_round_trip_ms / 2
+                link.replies.record_reply(peer, reply.call_id, max_delay_ms, self._now_ms)
             self._record_reply(self.driver, link, reply)
         elif isinstance(answer := reply.answer, messages.Committed) and answer.sealed:
             self._collector.add_reply(link.name, reply.call_id, answer.sealed, self._now_ms)
@@ -343,6 +347,7 @@ class Coordinator:
         position, answer = reply.position, reply.answer
         if position is not None:
             link.record_position(position)
+        driver.caller.record_reply(link, reply, self._now_ms)
         driver.receive_answer(link, reply.call_id, answer)
         if isinstance(answer, messages.Aborted) and position is not None:
             outcomes = settlement.get_outcomes(self.machine.state.sites[link.name], answer)
@@ -364,7 +369,7 @@ class Coordinator:
             return
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
-        self._repeat_revocations(link, status.lost_revocation_ids)
+        self._repeat_revocations(link, status.rollback.lost_revocation_ids)
         self._record_versions(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
@@ -421,11 +426,16 @@ class Coordinator:
             if link.name in self._event_waiters:  # The page's position would cover that event.
                 return self._event_waiters[link.name].append(answer_query)
             self._history_query_counts[link.name] -= 1
+            run = self.repairs and self.repairs.run
+            if query.is_restoring and run and link.name in run.answered_sites:
+                return  # The run can still log charges that the site has lost. The steward retries.
             if self.driver is not None and query.section == "open":
-                self.driver.discard_votes(link)
+                self.driver.progress.discard_votes(link)
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
-                page = read_history(self.machine, link.name, position, query, self.driver)
+                page = read_history(
+                    self.machine, link.name, position, query, self.driver, self.signer
+                )
                 page = replace(
                     page,
                     rollback_id=self.machine.state.rollback_id,
@@ -438,7 +448,11 @@ class Coordinator:
             self._group.request_read(answer_query)
 
     def _flush_acknowledgements(self, driver: Driver) -> list[tuple[Peer, bytes]]:
-        state, registry, floors = self.machine.state, self.machine.registry, driver.get_floors()
+        state, registry, floors = (
+            self.machine.state,
+            self.machine.registry,
+            driver.queue.get_floors(),
+        )
         oldest_versions = self.machine.get_oldest_roster_versions()
         get_sparse_floor = cache(partial(numbering.create_sparse_floor, state))
         output = []
@@ -469,11 +483,12 @@ class Coordinator:
                     replaced_position=self._site_checks.get_replaced_position(link),
                     open_attempts=None if is_checked else get_sparse_floor().open_numbers,
                     protocol_version=self._group.protocol_version,
+                    leader_nonce=link.leader_nonce,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))
                 if site.unsettled_attempts:
-                    for abort in settlement.create_aborts(state, self.machine.archive, site):
+                    for abort in driver.calls.create_settlement_aborts(link.name):
                         driver.caller.send_once(abort, link)
         self._unacknowledged.clear()
         return output

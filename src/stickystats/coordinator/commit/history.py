@@ -4,7 +4,12 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.commit.driver import Driver
+from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.state.accounting.restrictions import list_draws
+from stickystats.coordinator.state.drops.settlement import create_settlement_decision
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.registry.schemas import (
@@ -12,9 +17,12 @@ from stickystats.coordinator.state.registry.schemas import (
     list_approved_digests,
 )
 from stickystats.protocol.messages import (
+    NO_PAYER,
     ChargedStatistics,
     DatasetOffer,
     DatasetView,
+    Decision,
+    EarlierPayer,
     HistoryPage,
     HistoryQuery,
     NumberRanges,
@@ -25,6 +33,7 @@ from stickystats.protocol.messages import (
     encode,
     get_restricted_ids,
 )
+from stickystats.protocol.policy import list_policy_roster_ids
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import read_schema_part
 
@@ -32,8 +41,8 @@ MAX_PENDING_QUERIES_PER_SITE = 4
 MAX_PAGE_ENTRIES = 256
 MAX_PAGE_BYTES = 1 << 20  # A page ends with the entry that reaches this size.
 
-# The cursor after an entry, and the entry if it concerns the site.
-_Entries = Iterator[tuple[int, ChargedStatistics | None]]
+# The cursor after an entry, the entry if it concerns the site, and whose quota pays for it.
+_Entries = Iterator[tuple[int, ChargedStatistics | None, Decision]]
 
 
 def read_history(
@@ -42,6 +51,7 @@ def read_history(
     position: Position | None,
     query: HistoryQuery,
     driver: Driver,
+    signer: Signer,
 ) -> HistoryPage:
     if query.section == "view":
         views = machine.state.sites[site].datasets
@@ -50,13 +60,13 @@ def read_history(
             for name, view in views.items()
             if name in machine.state.datasets and machine.registry.get_view(site, name)
         }
-        pooled_ids = filter(None, (view.policy.pooled_roster_id for view in views.values()))
+        roster_ids = [key for view in views.values() for key in list_policy_roster_ids(view.policy)]
         return HistoryPage(
             position,
             query.query_id,
             views=views,
             offers=offers,
-            rosters=tuple(filter(None, map(machine.archive.find_roster, pooled_ids))),
+            rosters=tuple(filter(None, map(machine.archive.find_roster, roster_ids))),
             closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
             superseded_attempts=tuple(
                 number for item in machine.state.requests.values() for number in item.supersedes
@@ -69,11 +79,14 @@ def read_history(
     )
     charges, size_bytes, cursor, is_last = [], 0, query.cursor, True
     rosters: dict[bytes, Roster] = {}
-    for entry_count, (next_cursor, entry) in enumerate(entries, 1):
+    for entry_count, (next_cursor, entry, decision) in enumerate(entries, 1):
         cursor = next_cursor
         if entry is not None:
-            charges.append(entry)
-            size_bytes += sum(map(len, entry.definitions))
+            payers = signer.sign_payers(
+                site, machine.state.datasets[entry.dataset], entry, decision
+            )
+            charges.append(replace(entry, payers=payers))
+            size_bytes += sum(map(len, entry.definitions)) + len(encode(payers))
             if entry.roster_id and entry.roster_id not in rosters:
                 rosters[entry.roster_id] = machine.archive.get_roster(entry.roster_id)
                 size_bytes += len(encode(rosters[entry.roster_id]))
@@ -107,7 +120,9 @@ def _list_closed_ranges(machine: CoordinatorMachine, dataset: str, driver: Drive
     open_numbers = sorted(
         request.attempt
         for request in machine.state.requests.values()
-        if request.dataset == dataset and request.attempt and not driver.is_aborted(request)
+        if request.dataset == dataset
+        and request.attempt
+        and not driver.progress.is_aborted(request)
     )
     bounds = pairwise([0, *open_numbers, machine.state.last_attempt + 1])
     return tuple((low + 1, high - 1) for low, high in bounds if high - low > 1)
@@ -118,7 +133,7 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
         entry = machine.archive.get_catalogue_entry(number)
         network = machine.archive.get_network(entry.network_snapshot_id)
         if (snapshot := network.snapshots_by_site.get(site)) is None:
-            yield number + 1, None
+            yield number + 1, None, NO_PAYER
         else:
             fields = (entry.dataset, snapshot, entry.definitions)
             origin = machine.archive.get_origin(number, entry, site)
@@ -128,6 +143,7 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
                 ChargedStatistics(
                     *fields, origin=origin, restricted_ids=ids, roster_id=network.record.roster_id
                 ),
+                machine.archive.get_payers(number, origin),
             )
 
 
@@ -144,18 +160,52 @@ def _iterate_open_attempts(
         network = machine.archive.get_network(record.network_snapshot_id)
         snapshot = network.snapshots_by_site.get(site)
         if snapshot is not None and (
-            driver.may_be_committed(request, site) if request else number not in void_numbers
+            driver.progress.may_be_committed(request, site)
+            if request
+            else number not in void_numbers
         ):
             fields = (dataset, snapshot, record.definitions, number)
             ids = get_restricted_ids(record.restrictions, site)
-            origin, roster_id = None, b""
-            if request and number in request.vote_signatures and not driver.is_aborted(request):
+            entry = ChargedStatistics(*fields, restricted_ids=ids)
+            if (
+                request
+                and number in request.votes.signatures
+                and not driver.progress.is_aborted(request)
+            ):
                 # It can be published from a reply that the site sent before its rollback.
-                origin, roster_id = _create_origin(request, site), network.record.roster_id
-            yield number + 1, ChargedStatistics(*fields, origin, ids, roster_id)
+                entry = replace(
+                    entry,
+                    origin=_create_origin(request, site),
+                    roster_id=network.record.roster_id,
+                    decision=driver.calls.create_decision(request),
+                )
+            if request is None:
+                decision = create_settlement_decision(
+                    machine.archive, machine.state.sites[site], number
+                )
+            else:
+                decision = _create_open_decision(machine, request, site)
+            yield number + 1, entry, decision
+
+
+def _create_open_decision(machine: CoordinatorMachine, request: Request, site: str) -> Decision:
+    """A charged draw is free, even if a rollback loses the catalogue entry that names its payer."""
+    if not request.is_decided:
+        return NO_PAYER
+    ledger = machine.admission.ledger
+    uncharged = ledger.list_uncharged_costs(
+        request, machine.archive.get_network(request.network_snapshot_id)
+    )
+    free_draws = [
+        EarlierPayer("", drawn_id, ())
+        for drawn_id in list_draws(request, (site,))
+        if drawn_id not in uncharged or site not in uncharged[drawn_id][0]
+    ]
+    decision = ledger.payers.create_decision(request)
+    return replace(decision, earlier_payers=(*free_draws, *decision.earlier_payers))
 
 
 def _create_origin(request: Request, site: str) -> ReleaseOrigin:
-    time_ms = request.site_times_ms.get(site, request.vote_time_ms)
+    time_ms = request.votes.site_times_ms.get(site, request.votes.time_ms)
     purpose = request.requesters[0].purpose
     return ReleaseOrigin(request.release_id, request.attempt, time_ms, request.analyst, purpose)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Peer
+from stickystats.coordinator.commit.replica_replies import ReplicaReplies
 from stickystats.protocol.messages import (
     MAX_COPIED_BYTES,
     Acknowledgement,
@@ -33,7 +34,8 @@ MAX_STATUS_GAP_MS = 1500
 # Below this round trip, a call has no second copy: that costs the site more than a rare resend.
 LOCAL_ROUND_TRIP_MS = 15.0
 # A lost packet blocks its connection for over a round trip, so on a long path two connections are
-# often blocked together. At low load, a site at this round trip or more gets a third copy.
+# often blocked together. At low load, a site at this round trip or more gets a third copy,
+# unless its replicas have been replying promptly.
 DISTANT_ROUND_TRIP_MS = 50.0
 # A token bucket for the log entries that a site causes by itself: events and reported charges.
 MAX_LOG_CREDIT_BYTES = 16.0 * 2**20
@@ -47,6 +49,7 @@ class Link:
     index: int  # In order of creation.
     peer: Peer | None = None  # The leader, while it is connected.
     replicas: dict[Peer, None] = field(default_factory=dict)  # All that are connected.
+    replies: ReplicaReplies = field(default_factory=ReplicaReplies)
     term: int = 0
     leader_nonce: bytes = b""
     leader_since_ms: float = -math.inf  # When `leader_nonce` last changed.
@@ -87,6 +90,7 @@ class Link:
             self.replicas[peer] = None
         else:
             self.replicas.pop(peer, None)
+            self.replies.remove_replica(peer)
         if self.peer == peer:
             self.peer = None
 
@@ -94,7 +98,9 @@ class Link:
         """Return the number of replicas that get the first transmission of a call."""
         if self.min_round_trip_ms < LOCAL_ROUND_TRIP_MS:
             return 1
-        return 2 if is_busy or self.min_round_trip_ms < DISTANT_ROUND_TRIP_MS else 3
+        if is_busy or self.min_round_trip_ms < DISTANT_ROUND_TRIP_MS:
+            return 2
+        return 2 if self.replies.are_prompt(self.replicas) else 3
 
     def record_round_trip(self, sample_ms: float) -> None:
         self.min_round_trip_ms = min(self.min_round_trip_ms, sample_ms)
@@ -113,17 +119,17 @@ class Link:
             self.last_acknowledgement = None
         if status.leader_nonce != self.leader_nonce:
             self.leader_nonce, self.leader_since_ms = status.leader_nonce, now_ms
-        self.peer, self.term, self.charged = peer, status.term, status.charged
+        query, rollback, health = status.query, status.rollback, status.health
+        self.peer, self.term, self.protocol_version = peer, status.term, status.protocol_version
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
-        self.last_attempt, self.drifted_datasets = status.last_attempt, status.drifted_datasets
-        self.event_number, self.schema_range = status.event_number, status.schema_range
-        self.needs_sparse_floor, self.rollback_id = status.needs_sparse_floor, status.rollback_id
-        self.package_version, self.blocked_datasets = (
-            status.package_version,
-            status.blocked_datasets,
-        )
-        self.protocol_version = status.protocol_version
-        self.fence_id = status.log_position.fence_id if status.log_position else b""
+        self.event_number = status.event_number
+        self.schema_range, self.needs_sparse_floor = query.schema_range, query.needs_sparse_floor
+        self.charged, self.last_attempt = rollback.charged, rollback.last_attempt
+        self.rollback_id = rollback.rollback_id
+        self.fence_id = rollback.log_position.fence_id if rollback.log_position else b""
+        self.package_version = health.package_version
+        self.drifted_datasets = health.drifted_datasets
+        self.blocked_datasets = health.blocked_datasets
         self.replicas[peer] = None
         return True
 

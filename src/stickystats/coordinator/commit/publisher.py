@@ -40,6 +40,24 @@ class Publisher:
         # The parts of the first document that are proposed, and those that are not yet applied.
         self._keys: list[bytes] = []
         self._pending_keys: set[bytes] = set()
+        # By call id: positions that are proposed and not applied, and the entries that need them.
+        self._pending_positions: dict[bytes, tuple[dict[str, Position], list[Publish]]] = {}
+
+    def log_positions(self, call_id: bytes, positions: dict[str, Position]) -> None:
+        """Log the positions after a commit during its assembly, instead of with each document.
+
+        They take 78 KB at 1,000 sites, where the documents of a batch arrive one by one.
+        """
+        self._pending_positions[call_id] = (positions, [])
+        self._propose(CloseBatch(positions, ()))
+
+    def log_documents(
+        self, call_id: bytes, entries: list[Publish], positions: dict[str, Position]
+    ) -> None:
+        if call_id in self._pending_positions:
+            self._pending_positions[call_id][1].extend(entries)
+        else:
+            self.log_outcomes(entries, positions)
 
     def log_outcomes(
         self, entries: Iterable[Publish | Refuse], positions: dict[str, Position]
@@ -68,6 +86,12 @@ class Publisher:
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())
+
+    def on_positions_applied(self, applied_positions: dict[str, Position]) -> None:
+        for call_id, (positions, entries) in list(self._pending_positions.items()):
+            if positions == applied_positions:
+                del self._pending_positions[call_id]
+                self.log_outcomes(entries, {})
 
     def on_part_applied(self, part: SaveDocumentPart) -> None:
         if part.key in self._pending_keys:

@@ -2,7 +2,7 @@
 
 A small call goes to a site's leader and, over a WAN, to followers that pass it on. So a single
 loss costs nothing, and resends are rare: they need to be certain, and not fast. A resend goes to
-every replica of the site.
+every replica of the site. `resends` limits those that a timeout causes.
 
 Under load, the coordinator's followers send the calls and receive the replies, a slice of the sites
 each. The leader resends on its own connections, which also tries another path.
@@ -18,7 +18,9 @@ from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.assembly.slices import SiteCall, SliceCall
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.links import CallOutbox, Link, Links
+from stickystats.coordinator.commit.resends import ResendLimiter
 from stickystats.coordinator.commit.scheduling.followers import Followers
+from stickystats.coordinator.commit.scheduling.scheduler import Lane, select_lane
 from stickystats.protocol import messages
 from stickystats.protocol.messages import CallBody, LogPosition, Position
 
@@ -32,6 +34,8 @@ TRANSFER_BYTES_PER_MS = 2000
 PARALLEL_TRANSFER_COUNT = 20
 # Per timeout. If more sites are late, the cause is an overload, which resends would deepen.
 MAX_RESENT_SITE_COUNT = 128
+# A resend that its limiter has denied is considered again after this share of the round's age.
+RECHECK_AGE_SHARE = 1 / 8
 
 
 @dataclass(slots=True, eq=False)
@@ -44,12 +48,17 @@ class Round:
     links: Links  # In roster order.
     unanswered: dict[Link, None]
     followers: tuple[str, ...]  # One per slice. Empty if the leader sends the calls.
-    deadline_ms: float = -math.inf  # Of the next transmission.
+    limiters: dict[Link, ResendLimiter]  # Shared by the rounds of one call type and lane.
+    deadline_ms: float = -math.inf  # Of the next timeout.
+    recheck_ms: float = math.inf  # Of `overdue_links`.
     transmission: int = 0
     sent_ms: float = math.inf  # Of the first transmission.
     timeout_ms: float = MAX_TIMEOUT_MS / 2
     failed_links: set[Link] = field(default_factory=set)  # Since the last timeout.
     restarted_links: dict[Link, None] = field(default_factory=dict)  # Since the last flush.
+    overdue_links: list[Link] = field(default_factory=list)  # Timed out, and not yet resent to.
+    resent_times_ms: dict[Link, float] = field(default_factory=dict)  # Of the latest resend.
+    token_transmissions: dict[Link, list[int]] = field(default_factory=dict)  # Each took a token.
     vote_signatures: list[bytes] = field(default_factory=list)  # One item per site.
     sealed_replies: dict[Link, bytes] = field(default_factory=dict)
     # By index. An assembler can finish before the leader has every answer.
@@ -61,6 +70,24 @@ class Round:
     def get_transfer_ms(self, site_count: int) -> float:
         site_ms = (len(self.encoded_body) + self.reply_bytes) / TRANSFER_BYTES_PER_MS
         return int(site_ms * max(site_count / PARALLEL_TRANSFER_COUNT, 1))
+
+    def take_resendable_links(self, now_ms: float) -> list[Link]:
+        """Remove from `overdue_links` and return those that get the next transmission."""
+        links, denied_links = [], []
+        for link in filter(self.unanswered.__contains__, self.overdue_links):
+            limiter = self.limiters[link]
+            if limiter.is_lost(self.resent_times_ms.get(link, self.sent_ms), now_ms):
+                links.append(link)
+            elif limiter.take_token(now_ms):
+                self.token_transmissions.setdefault(link, []).append(self.transmission + 1)
+                links.append(link)
+            else:
+                denied_links.append(link)
+        delay_ms = max(RECHECK_AGE_SHARE * (now_ms - self.sent_ms), MIN_TIMEOUT_MS)
+        self.overdue_links = denied_links
+        self.recheck_ms = now_ms + delay_ms if denied_links else math.inf
+        self.resent_times_ms |= dict.fromkeys(links, now_ms)
+        return links
 
 
 class Caller:
@@ -81,6 +108,9 @@ class Caller:
         self._get_position = get_position
         self._get_log_position = get_log_position
         self._outbox = CallOutbox()
+        self._limiters: dict[tuple[type, Lane], dict[Link, ResendLimiter]] = defaultdict(
+            lambda: defaultdict(ResendLimiter)
+        )
         self.rounds: dict[bytes, Round] = {}  # By call id.
         self.deadline_ms = math.inf
         self.call_count = self.resend_count = 0
@@ -94,9 +124,9 @@ class Caller:
         reply_bytes: int = 0,
     ) -> Round:
         call_id, encoded = next(self._call_ids), messages.encode_body(body)
-        self.rounds[call_id] = Round(
-            call_id, body, encoded, reply_bytes, attempts, links, dict.fromkeys(links), followers
-        )
+        limiters = self._limiters[type(body), select_lane(attempts[0].request)]
+        sites = (links, dict.fromkeys(links), followers, limiters)
+        self.rounds[call_id] = Round(call_id, body, encoded, reply_bytes, attempts, *sites)
         self.deadline_ms = -math.inf
         for attempt in attempts:
             attempt.call_id = call_id
@@ -125,6 +155,18 @@ class Caller:
                 and link.leader_since_ms < call_round.sent_ms
             )
         )
+
+    def record_reply(self, link: Link, reply: messages.Reply, now_ms: float) -> None:
+        """Tell the site's limiter which resends were needed. Call it before `record_answer`."""
+        call_round = self.rounds.get(reply.call_id)
+        if call_round is None or link not in call_round.unanswered or reply.position is None:
+            return
+        if reply.transmission > 1:
+            transmissions = call_round.token_transmissions.pop(link, ())
+            needed_count = sum(number <= reply.transmission for number in transmissions)
+            call_round.limiters[link].add_tokens(needed_count)
+        elif call_round.transmission:
+            call_round.limiters[link].record_answer(call_round.sent_ms, now_ms)
 
     def record_answer(self, call_round: Round, link: Link, now_ms: float) -> None:
         unanswered, elapsed_ms = call_round.unanswered, now_ms - call_round.sent_ms
@@ -179,20 +221,24 @@ class Caller:
             self.deadline_ms = math.inf
             for call_round in self.rounds.values():
                 self._transmit_if_due(call_round, now_ms)
-                self.deadline_ms = min(self.deadline_ms, call_round.deadline_ms)
+                self.deadline_ms = min(
+                    self.deadline_ms, call_round.deadline_ms, call_round.recheck_ms
+                )
         return self._outbox.take_messages()
 
     def _transmit_if_due(self, call_round: Round, now_ms: float) -> None:
-        links = restarted = [
-            link for link in call_round.restarted_links if link in call_round.unanswered
-        ]
+        links = [link for link in call_round.restarted_links if link in call_round.unanswered]
         call_round.restarted_links.clear()
         if now_ms >= call_round.deadline_ms:
-            links, backoff = list(call_round.unanswered), 1
             if call_round.transmission:
-                links, backoff = list(dict.fromkeys(restarted + links[:MAX_RESENT_SITE_COUNT])), 2
+                call_round.overdue_links = list(call_round.unanswered)[:MAX_RESENT_SITE_COUNT]
+                call_round.recheck_ms, backoff = now_ms, 2
+            else:
+                links, backoff = list(call_round.unanswered), 1
             call_round.failed_links.clear()
             self._set_timeout(call_round, now_ms, backoff * call_round.timeout_ms)
+        if now_ms >= call_round.recheck_ms:
+            links = list(dict.fromkeys(links + call_round.take_resendable_links(now_ms)))
         if not links:
             return
         call_round.transmission += 1

@@ -31,7 +31,7 @@ def get_site_state(
     if reason := link.blocked_datasets.get(dataset_name):
         return reason
     dataset = registry.get_dataset(dataset_name)
-    charged = dataset.accounts[site].charged if site in dataset.accounts else 0
+    charged = dataset.get_charged_amount(site)
     return "budget_exhausted" if charged >= dataset.totals.get(site, 0) else "serving"
 
 

@@ -12,22 +12,9 @@ check stays open as `nonmember_check`, and rebooted sites keep their own checks 
 from collections.abc import Callable
 
 from stickystats.coordinator.state.archive import Archive
-from stickystats.coordinator.state.commands import (
-    ChangeRoster,
-    Command,
-    RecordColdStart,
-    RemoveSite,
-)
-from stickystats.coordinator.state.model import (
-    ColdStart,
-    CoordinatorState,
-)
+from stickystats.coordinator.state.commands import RecordColdStart
+from stickystats.coordinator.state.model import ColdStart, CoordinatorState
 from stickystats.protocol.roster import Roster
-
-SKIPPED_SITES_MESSAGE = (
-    "the coordinator has rebooted, and has no report from {sites} to show that it lost no charge "
-    "or revocation; if its disks are current, run `stickystats network confirm-sites` first"
-)
 
 
 def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
@@ -36,6 +23,7 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
         state.cold_start = ColdStart(entry.cold_start_id, [])
     state.cold_start.cold_start_id = entry.cold_start_id
     state.cold_start.unchecked_sites = list(state.sites)
+    state.analyst_sessions.clear()  # Sites keep no sign-outs, which lost entries may have held.
 
 
 def reopen_attempts(state: CoordinatorState, archive: Archive) -> None:
@@ -46,14 +34,6 @@ def reopen_attempts(state: CoordinatorState, archive: Archive) -> None:
     numbers = filter(archive.has_unsettled_attempt, state.reopened_attempts)
     state.reopened_attempts = dict.fromkeys(numbers)
     state.record_reopened_attempts()
-
-
-def list_skipped_sites(state: CoordinatorState, command: Command) -> list[str]:
-    """Return the unchecked sites whose reports `command` would make the coordinator skip."""
-    sites = command.dropped_sites if isinstance(command, ChangeRoster) else ()
-    if isinstance(command, RemoveSite):
-        sites = (command.site,)
-    return [site for site in sites if state.is_site_unchecked(site)]
 
 
 def count_unchecked_sites(state: CoordinatorState) -> int:

@@ -26,6 +26,7 @@ EPOCH_REFUSAL = Refusal(
 def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: int = 0) -> None:
     positions.start_fence()
     state.rollback_id = hash_fields("rollback", state.fence_id)
+    state.analyst_sessions.clear()  # As in `record_cold_start`.
     close_datasets(state, site_epoch)
     if (check := state.get_open_check()) is not None:
         check.has_rollback_id = True
@@ -56,7 +57,7 @@ def confirm_epoch(machine: CoordinatorMachine, entry: ConfirmSite) -> None:
             and request.attempt == attempt
             and not (request.is_decided or request.withdrawal)
         ):
-            request.earlier_payers = earlier_payers
+            request.votes.earlier_payers = earlier_payers
             admission.queue.record_decision(request)
             admission.ledger.payers.add_request(request)
 
@@ -81,6 +82,6 @@ def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> Non
         sweep.last_sequence = machine.state.last_request_sequence
         for request in machine.admission.queue.advance_sweep(sweep, name, only_waiting=False):
             if not request.is_decided:
-                machine.admission.withdraw_request(request, EPOCH_REFUSAL)
+                machine.admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
         if sweep.is_finished:
             dataset.epoch_sweep = None

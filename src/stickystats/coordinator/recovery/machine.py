@@ -27,6 +27,20 @@ class RecoveryMachine(CoordinatorMachine):
         super().__init__(records, encoded, observer)
         self.positions = LogPositions(self.state, records)
 
+    def are_sites_suspended(self) -> bool:
+        return suspension.are_sites_suspended(self.state)
+
+    def list_cold_start_sites(self) -> list[str]:
+        """Return the members whose reports the cold start awaits."""
+        return cold_start.list_awaited_sites(self.state, self.archive.get_roster)
+
+    def list_skipped_sites(self, command: commands.Command) -> list[str]:
+        """Return the unchecked sites whose reports `command` would make the coordinator skip."""
+        sites = command.dropped_sites if isinstance(command, commands.ChangeRoster) else ()
+        if isinstance(command, commands.RemoveSite):
+            sites = (command.site,)
+        return [site for site in sites if self.state.is_site_unchecked(site)]
+
     def can_continue_sweeps(self) -> bool:
         return super().can_continue_sweeps() or bool(epoch.list_opening_datasets(self))
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from stickystats.coordinator.state.commands import ConfirmSites, RemoveSite
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.registry.revocations import track_revocations
+from stickystats.coordinator.state.registry.sign_on import disable_sign_on
 from stickystats.coordinator.state.registry.sites import remove_site
 
 
@@ -14,6 +15,7 @@ def record_rollback(state: CoordinatorState) -> None:
     state.rollback = Rollback(last_attempt=state.last_attempt)
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
+    disable_sign_on(state)
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
     state.offer_version += 1
 

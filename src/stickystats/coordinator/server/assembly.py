@@ -11,15 +11,19 @@ import msgspec
 from stickystats.protocol.batch import BatchJob, open_batch
 from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.parallel import MAX_THREAD_COUNT
-from stickystats.protocol.seal import SHARE_SIZE_BYTES, InvalidReply
+from stickystats.protocol.seal import SHARE_SIZE_BYTES
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.runtime.pool import WorkerError, WorkerPool
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-SIGNATURES_PER_JOB = 160  # About 12 ms of work: four releases at 40 sites.
+# About 30 ms of work: 32 releases at 40 sites. Each job also costs a log entry for its documents.
+SIGNATURES_PER_JOB = 1280
 HEAVY_BATCH_BYTES = 1 << 19  # Of sealed replies, without their shares.
+# A follower assembles only under load. Below this size, threads save it less time than they cost.
+MIN_THREADED_FOLLOWER_BYTES = 4 << 20
 
 
 class Assembler:
@@ -37,9 +41,11 @@ class Assembler:
         share_bytes = 0 if batch.combined_shares else site_count**2 * SHARE_SIZE_BYTES
         value_bytes = sum(map(len, batch.replies)) - share_bytes
         is_heavy = value_bytes > HEAVY_BATCH_BYTES * len(parts)
+        is_threaded = not batch.combined_shares or value_bytes >= MIN_THREADED_FOLLOWER_BYTES
 
         async def assemble_part(part: range, get_jobs: Callable[[], list[AssemblyJob]]) -> None:
-            job = partial(_assemble_documents, get_jobs, self._get_thread_count(is_heavy))
+            thread_count = self._get_thread_count(is_heavy) if is_threaded else 1
+            job = partial(_assemble_documents, get_jobs, thread_count)
             documents = await self._run_job(job, is_heavy) or [b""] * len(part)
             self.document_count += sum(map(bool, documents))
             on_documents(batch.call_id, dict(zip(part, documents, strict=True)))

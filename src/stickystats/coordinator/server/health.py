@@ -10,9 +10,6 @@ from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.commit.site_states import get_roster_states
-from stickystats.coordinator.recovery.cold_start import list_awaited_sites
-from stickystats.coordinator.recovery.repair.status import list_repair_problems
-from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.archive import Saved
@@ -61,10 +58,10 @@ class CoordinatorHealth:
         if coordinator.driver is None or coordinator.repairs is None:
             return
         state = coordinator.machine.state
-        if are_sites_suspended(state):
+        if coordinator.machine.are_sites_suspended():
             yield "no site can connect since the rollback; run `stickystats network confirm-sites`"
         elif state.cold_start is not None:
-            sites = list_awaited_sites(state, coordinator.machine.archive.get_roster)
+            sites = coordinator.machine.list_cold_start_sites()
             yield f"{COLD_START_MESSAGE}; waiting for {', '.join(sites)}"
         elif (check := state.nonmember_check) is not None:
             yield (
@@ -94,7 +91,7 @@ class CoordinatorHealth:
                     f"the roster change of {name!r} waits for decided releases that need a dropped "
                     "site; `stickystats network roster` lists them"
                 )
-        yield from list_repair_problems(coordinator.machine, coordinator.repairs.run)
+        yield from coordinator.repairs.list_problems()
         for site, record in state.sites.items():
             link = coordinator.get_link(site)
             # A site with no position is at its first boot, and has no history to lose.
@@ -119,7 +116,7 @@ class CoordinatorHealth:
     def list_samples(self) -> Iterator[Sample]:
         coordinator = self._host.application
         state = coordinator.machine.state
-        yield Sample("pending_releases", len(state.requests))
+        yield Sample("pending_releases", coordinator.machine.admission.queue.count_requests())
         yield Sample("catalogue_entries", state.catalogue_size)
         yield Sample("assembled_documents_total", self._assembler.document_count)
         yield from self._list_request_samples()

@@ -5,7 +5,6 @@ import msgspec
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.commit.site_states import get_site_state
-from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.registry.overview import DESCRIBE_METHOD, describe_network
 from stickystats.protocol.joining import JoinRequest, JoinResponse
@@ -30,11 +29,12 @@ class MembershipServer:
 
     def update_authorities(self) -> None:
         """Make the site port accept exactly the registered sites and the invitations."""
-        state = self._backend.machine.state
+        machine = self._backend.host.application.machine
+        state = machine.state
         invitations = state.invitations.values()
         self._join_server.certificate_hashes = {item.certificate_hash for item in invitations}
         self._transport.trust.add_invitation_authorities(item.authority for item in invitations)
-        sites = {} if are_sites_suspended(state) else state.sites
+        sites = {} if machine.are_sites_suspended() else state.sites
         self._transport.set_site_authorities(
             {name: site.authority for name, site in sites.items() if site.authority}
         )

@@ -49,9 +49,13 @@ def _open_index(path: str) -> Iterator[sqlite3.Connection]:
         raise DamagedIndex(f"{path}: {error}") from None
 
 
-def hash_entries(entries: Iterable[CatalogueEntry]) -> bytes:
-    """A release id determines all of an entry that the index holds."""
-    return sha256(msgspec.msgpack.encode([entry.release_id for entry in entries])).digest()
+def hash_entries(entries: Iterable[CatalogueEntry], catalogue_digest: bytes) -> bytes:
+    """A release id determines all of an entry that the index holds.
+
+    `catalogue_digest` is that of the last of `entries`, and so covers the earlier segments too.
+    """
+    release_ids = msgspec.msgpack.encode([entry.release_id for entry in entries])
+    return sha256(release_ids + catalogue_digest).digest()
 
 
 def list_segments(path: str) -> list[tuple[int, bytes]]:
@@ -61,14 +65,14 @@ def list_segments(path: str) -> list[tuple[int, bytes]]:
         return connection.execute(f"SELECT {stop}, digest FROM segments ORDER BY first").fetchall()
 
 
-def append_segment(path: str, first: int, entries: Sequence[CatalogueEntry]) -> None:
+def append_segment(path: str, first: int, entries: Sequence[CatalogueEntry], digest: bytes) -> None:
     texts = [
         None if entry.release_id is None else (entry.dataset, get_search_entry(entry.definitions))
         for entry in entries
     ]
     text = zstandard.ZstdCompressor(write_checksum=True).compress(msgspec.msgpack.encode(texts))
     with _open_index(path) as connection:
-        row = (first, first + len(entries), hash_entries(entries), text)
+        row = (first, first + len(entries), digest, text)
         connection.execute("INSERT OR REPLACE INTO segments VALUES (?, ?, ?, ?)", row)
 
 

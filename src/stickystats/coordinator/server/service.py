@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import web
 
 from stickystats.consensus.interface import Group
+from stickystats.coordinator.api.access_log import log_operator_command
 from stickystats.coordinator.api.backend import Backend, get_time_ms
 from stickystats.coordinator.api.cache import clear_idle_caches
 from stickystats.coordinator.api.front_end.process import run_front_end
@@ -21,7 +22,6 @@ from stickystats.coordinator.api.indexing import CatalogueIndex
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.api.router import Router
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.recovery.cold_start import SKIPPED_SITES_MESSAGE, list_skipped_sites
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.server.fork_server import ForkServer
 from stickystats.coordinator.server.front_ends import FrontEnds
@@ -57,6 +57,10 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 0.5
 ORIGIN_SIZE_BYTES = 16
+SKIPPED_SITES_MESSAGE = (
+    "the coordinator has rebooted, and has no report from {sites} to show that it lost no charge "
+    "or revocation; if its disks are current, run `stickystats network confirm-sites` first"
+)
 
 _decode_command = msgspec.msgpack.Decoder(tuple[Command, Call]).decode
 
@@ -147,15 +151,16 @@ class CoordinatorService:
             raise RpcError("a release is requested through the HTTP API, which validates it")
         try:
             await self._backend.wait_for_read_barrier()
-            if list_skipped_sites(self._backend.machine.state, command):
+            if self._host.application.machine.list_skipped_sites(command):
                 await self._backend.wait_for_revocations()
-            if sites := ", ".join(list_skipped_sites(self._backend.machine.state, command)):
+            if sites := ", ".join(self._host.application.machine.list_skipped_sites(command)):
                 raise RpcError(SKIPPED_SITES_MESSAGE.format(sites=sites))
             outcome = await self._backend.submit_command(command, call)
         except Problem as problem:
             raise NotLeader(problem.detail) from None
         if outcome.refusal is not None:
             raise RpcError(outcome.refusal.detail)
+        log_operator_command(command)
         return b""
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:

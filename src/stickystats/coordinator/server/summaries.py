@@ -12,16 +12,19 @@ from stickystats.coordinator.server.search import (
     create_search_entry,
 )
 from stickystats.coordinator.state.archive import CatalogueEntry
-from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.privacy.amounts import Unit, format_amount, parse_cost
+from stickystats.query.canonical.predicate import TRUE
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES
 from stickystats.query.request_format import format_statistic
 from stickystats.query.schema.model import decode_cached_schema
 from stickystats.query.statistics.codec import decode_statistic
-from stickystats.query.statistics.description import describe_statistic
+from stickystats.query.statistics.description import describe_statistic, format_where, make_readable
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
 from stickystats.query.statistics.margins import get_margin
+from stickystats.query.statistics.model import CasesAxis, Statistic
 from stickystats.query.statistics.naming import name_statistics
+from stickystats.query.statistics.pricing import split_cost
 from stickystats.query.statistics.warnings import (
     StatisticWarning,
     iterate_set_warnings,
@@ -29,12 +32,14 @@ from stickystats.query.statistics.warnings import (
 )
 
 MAX_DESCRIPTION_LENGTH = 1000
+MAX_TITLE_LENGTH = 120
 _KEPT_LENGTH = 250
 
 
 class Summary(msgspec.Struct, frozen=True):
     kind: str
     description: str
+    title: str
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -54,6 +59,28 @@ def _shorten_description(text: str) -> str:
     return f"{text[:_KEPT_LENGTH]} … {text[-_KEPT_LENGTH:]}"
 
 
+def _create_title(statistic: Statistic) -> str:
+    """Return a heading without parameters, such as "Mean of bmi by sex: NOT smoker"."""
+    if statistic.events is not None:
+        statistic, _ = make_readable(statistic)
+    title = "Count"
+    if statistic.measure is not None:
+        title = f"{statistic.kind.capitalize()} of {statistic.measure.column}"
+    if names := ["case" if isinstance(axis, CasesAxis) else axis.column for axis in statistic.axes]:
+        title += f" by {' and '.join(names)}"
+    if statistic.where != TRUE:
+        title += f": {format_where(statistic)}"
+    elif title == "Count":
+        title = "Count of all rows"
+    return title if len(title) <= MAX_TITLE_LENGTH else f"{title[: MAX_TITLE_LENGTH - 1]}…"
+
+
+def get_release_cost(definitions: tuple[bytes, ...], unit: Unit) -> str:
+    """Return what the distinct statistics cost a budget in `unit` that has paid for none."""
+    costs = (parse_cost(split_cost(item)[1]).convert(unit) for item in set(definitions))
+    return format_amount(sum(cost or 0 for cost in costs))
+
+
 def get_search_entry(definitions: tuple[bytes, ...]) -> SearchEntry:
     """Return what `summarize_release` searches."""
     statistics = list(map(decode_statistic, definitions))
@@ -69,7 +96,7 @@ def summarize_release(
     if search and not search.matches_entry(create_search_entry(statistics, descriptions), version):
         return None
     return [
-        Summary(statistic.kind, _shorten_description(description))
+        Summary(statistic.kind, _shorten_description(description), _create_title(statistic))
         for statistic, description in zip(statistics, descriptions, strict=True)
     ]
 

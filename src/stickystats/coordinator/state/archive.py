@@ -8,6 +8,7 @@ from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol.messages import (
+    Decision,
     EarlierPayer,
     Message,
     NetworkSnapshot,
@@ -30,12 +31,15 @@ _CATALOGUE, _DOCUMENT, _CHARGES, _IDEMPOTENCY = b"c", b"d", b"s", b"k"
 _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
 _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 RELEASE_PREFIX = _RELEASE
+LIBRARY_PREFIX = b"L"  # See `registry.library`.
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
-_SOURCE = b"Y"
+_EQUAL_ROSTERS = b"E"
+_SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
+_ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
 _POOLED_SUFFIX = b"p"
 _ABORTED_MARKER = b"\x02"
 
@@ -49,11 +53,12 @@ class NetworkRecord(Message, frozen=True):
     sites: tuple[str, ...]
     snapshots: tuple[str, ...]
     as_of: tuple[str | None, ...]
+    missing_sites: tuple[str, ...] = ()  # As `Dataset.missing_sites`, when it was recorded.
 
     @property
     def context(self) -> tuple[int, int]:
-        """What a request's canonical form depends on: the schema version and the site count."""
-        return self.schema_version, len(self.sites)
+        """What a request's canonical form depends on: the schema version and the member count."""
+        return self.schema_version, len(self.sites) + len(self.missing_sites)
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +87,7 @@ class Redirect(Message, frozen=True, tag=2):
 class RefusedRelease(Message, frozen=True, tag=3):
     refusal: Refusal
     personal_refusals: dict[str, Refusal] = msgspec.field(default_factory=dict)  # By analyst.
+    requesters: tuple[str, ...] = ()  # Of this and earlier refusals. Since `rules_version` 2.
 
 
 ClosedRelease = Saved | Redirect | RefusedRelease
@@ -95,6 +101,14 @@ class CatalogueEntry(Message, frozen=True):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
     restrictions: tuple[Restriction, ...] = ()
+
+
+class Answer(Message, frozen=True):
+    """A saved release; see `question_index`."""
+
+    release_id: bytes
+    costs: tuple[str, ...]  # One per statistic, such as "rho=0.1".
+    pooled_pricing: tuple[int, int] | None  # `PooledMechanism.pricing`, for pooled output.
 
 
 class IdempotencyRecord(Message, frozen=True):
@@ -166,15 +180,17 @@ def describe_record(key: bytes, value: bytes) -> object:
         return _decode_network(value)
     if kind == _IDEMPOTENCY and value:
         return _decode_idempotency(value)
-    return value if kind in (_DOCUMENT, _DOCUMENT_PART, _ROSTER, _CHARGES) else None
+    return value if kind in (_DOCUMENT, _DOCUMENT_PART, _ROSTER, _CHARGES, LIBRARY_PREFIX) else None
 
 
 class Archive:
     def __init__(self, records: Records) -> None:
-        self._records = records
+        self.records = self._records = records
         # Both are immutable once written. A missing id raises `KeyError`, which is not cached.
         self.get_roster = lru_cache(maxsize=64)(self._read_roster)
         self.get_network = lru_cache(maxsize=256)(self._read_network)
+        # Every request asks for these; see `registry.returning_rosters`.
+        self.list_equal_roster_ids = lru_cache(maxsize=64)(self._read_equal_roster_ids)
 
     def put_roster(self, roster: Roster) -> bytes:
         roster_id = get_roster_id(roster)
@@ -190,6 +206,21 @@ class Archive:
         roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
         return list(filter(None, map(self.find_roster, sorted(roster_ids))))
 
+    def _read_equal_roster_ids(self, roster_id: bytes) -> tuple[bytes, ...]:
+        members_id = self._records.get(_EQUAL_ROSTERS + roster_id)
+        return tuple(self._list_roster_ids(members_id)) if members_id else ()
+
+    def add_equal_roster_id(self, members_id: bytes, roster_id: bytes) -> None:
+        """`members_id` is a hash of the roster without its version."""
+        roster_ids = [*self._list_roster_ids(members_id), roster_id]
+        self._records.put(_EQUAL_ROSTERS + members_id, encode(roster_ids))
+        self._records.put(_EQUAL_ROSTERS + roster_id, members_id)
+        self.list_equal_roster_ids.cache_clear()
+
+    def _list_roster_ids(self, members_id: bytes) -> list[bytes]:
+        record = self._records.get(_EQUAL_ROSTERS + members_id)
+        return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
+
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:
             return self.get_network(network_snapshot_id)
@@ -198,7 +229,8 @@ class Archive:
 
     def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
         if self.find_network(network_snapshot_id) is None:
-            self._records.put(_NETWORK + network_snapshot_id, encode(record))
+            fields = _omit_empty_end(*astuple(record))
+            self._records.put(_NETWORK + network_snapshot_id, encode(fields))
 
     def put_partial_network(self, network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
         """Return the id of a network snapshot of `sites` alone, which only the ledger uses."""
@@ -231,12 +263,16 @@ class Archive:
         is_plain = not redirect.source_digests and not redirect.network_snapshot_id
         self._records.put(_RELEASE + release_id, encode(plain if is_plain else redirect))
 
-    def put_refusal(
-        self, release_id: bytes, refusal: Refusal, personal_refusals: dict[str, Refusal]
-    ) -> None:
-        fields = _omit_empty_end(*astuple(refusal))
-        record = _omit_empty_end(RefusedRelease.__struct_config__.tag, fields, personal_refusals)
+    def put_refusal(self, release_id: bytes, release: RefusedRelease) -> None:
+        fields = _omit_empty_end(*astuple(release.refusal))
+        head = (RefusedRelease.__struct_config__.tag, fields, release.personal_refusals)
+        record = (*head, release.requesters) if release.requesters else _omit_empty_end(*head)
         self._records.put(_RELEASE + release_id, encode(record))
+
+    def list_refused_requesters(self, release_id: bytes) -> tuple[str, ...]:
+        """A refusal's record stays while a later request for the release is open."""
+        release = self.get_release(release_id)
+        return release.requesters if isinstance(release, RefusedRelease) else ()
 
     def get_document(self, saved: Saved) -> bytes:
         """Return the document in its stored form."""
@@ -269,6 +305,15 @@ class Archive:
         """An origin with a `site` replaces the common one for that site."""
         self._records.put(_ORIGIN + number.to_bytes(8) + site.encode(), encode(origin))
 
+    def get_payers(self, number: int, origin: ReleaseOrigin) -> Decision:
+        """Return whose quota has paid for catalogue entry `number`, which has `origin`."""
+        if record := self._records.get(_PAYERS + number.to_bytes(8)):
+            return msgspec.msgpack.decode(record, type=Decision)
+        return Decision(origin.analyst if origin.release_id else "")
+
+    def put_payers(self, number: int, decision: Decision) -> None:
+        self._records.put(_PAYERS + number.to_bytes(8), encode(decision))
+
     def get_source(self, number: int) -> bytes:
         """Return an `Admit.source` of catalogue entry `number`, or b"" if none is stored."""
         return self._records.get(_SOURCE + number.to_bytes(8)) or b""
@@ -278,6 +323,15 @@ class Archive:
 
     def put_catalogue_entry(self, number: int, entry: CatalogueEntry) -> None:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(_omit_empty_end(*astuple(entry))))
+
+    def get_catalogue_digest(self, number: int) -> bytes:
+        """Return a hash chain of the release ids through `number`; b"" before `rules_version` 2."""
+        return self._records.get(_CATALOGUE_DIGEST + number.to_bytes(8)) or b""
+
+    def extend_catalogue_digest(self, number: int, release_id: bytes | None) -> None:
+        previous = self.get_catalogue_digest(number - 1) if number else b""
+        digest = hash_fields("catalogue", previous, release_id or b"")
+        self._records.put(_CATALOGUE_DIGEST + number.to_bytes(8), digest)
 
     def list_charged_network_ids(self, dataset: str, statistic_id: bytes) -> tuple[bytes, ...]:
         """Return them oldest first. The statistic's bitmaps have all later charges."""
@@ -376,6 +430,13 @@ class Archive:
 
     def put_latest_release(self, request_key: bytes, release_id: bytes, network_id: bytes) -> None:
         self._records.put(_LATEST_RELEASE + request_key, release_id + network_id)
+
+    def list_answers(self, question_key: bytes) -> list[Answer]:
+        record = self._records.get(_ANSWERS + question_key)
+        return msgspec.msgpack.decode(record, type=list[Answer]) if record else []
+
+    def put_answers(self, question_key: bytes, answers: list[Answer]) -> None:
+        self._records.put(_ANSWERS + question_key, encode(answers))
 
     def list_pooled_thresholds(self, network_id: bytes) -> list[int]:
         """Return each `max_colluding` with which a pooled request was admitted, oldest first."""

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from stickystats.consensus.interface import Records
-from stickystats.coordinator.state.admission.requests import RETRYABLE_CODES
+from stickystats.coordinator.state.admission.command_checks import RETRYABLE_CODES
 from stickystats.coordinator.state.commands import Call, Command, CreateAnalyst, SetToken
 from stickystats.coordinator.state.model import CoordinatorState, Outcome
 from stickystats.protocol.messages import Message, Refusal, encode

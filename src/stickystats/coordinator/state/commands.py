@@ -4,7 +4,9 @@ from typing import Final
 
 import msgspec
 
+from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.library import ItemKind
 from stickystats.protocol.messages import (
     Decision,
     EarlierPayer,
@@ -62,6 +64,9 @@ class Admit(Message, frozen=True, tag=1):
     is_redirect_checked: bool = False  # Likewise.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
     protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
+    # Set if the API selected `network_snapshot_id` as an equivalent of the requested one: the
+    # dataset's current network snapshot at that time. See `registry.returning_rosters`.
+    lookup_network_id: bytes | None = None
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -137,6 +142,29 @@ class SetDefaultQuota(Message, frozen=True, tag=10):
     total: str | None  # As in `Quota`. With `DEFAULT_QUOTA`, it follows the smallest site budget.
 
 
+class SetDefaultMargin(Message, frozen=True, tag=37):
+    dataset: str
+    margin: int | None  # `None` is automatic.
+
+
+class SaveItem(Message, frozen=True, tag=110):
+    """Add a version of a named cohort or code set. The API has validated it."""
+
+    kind: ItemKind
+    name: str
+    analyst: str
+    title: str
+    dataset: str
+    column: str
+    content: bytes  # A JSON object.
+
+
+class WithdrawItem(Message, frozen=True, tag=111):
+    kind: ItemKind
+    name: str
+    analyst: str
+
+
 class SetToken(Message, frozen=True, tag=4):
     """Replace an analyst's token, or revoke it with `None`."""
 
@@ -149,6 +177,49 @@ class ConfirmToken(Message, frozen=True, tag=11):
     """Reactivate a token that the restore of a backup has suspended."""
 
     name: str
+
+
+class ConfigureSignOn(Message, frozen=True, tag=120):
+    """Enable single sign-on, or disable it with `None`. Either ends every session."""
+
+    settings: SignOnSettings | None
+
+
+class LinkIdentity(Message, frozen=True, tag=121):
+    """Let `subject` of the configured issuer sign in as the analyst `name`."""
+
+    name: str
+    subject: str
+    link_id: bytes  # See `Identity`.
+
+
+class OpenSession(Message, frozen=True, tag=122):
+    """A sign-in whose ID token, issued at `issued_ms`, the API has validated."""
+
+    settings_id: bytes
+    subject: str
+    issued_ms: int
+    is_administrator: bool
+    session_hash: bytes
+    opened_ms: int
+    # These two apply only if the sign-in creates an account.
+    name: str | None  # `None` without a usable name claim.
+    initial_token_hash: bytes
+
+
+class CloseSession(Message, frozen=True, tag=123):
+    session_hash: bytes
+
+
+class RemoveRole(Message, frozen=True, tag=124):
+    """As `OpenSession`, for an ID token with no group that maps to a role."""
+
+    settings_id: bytes
+    subject: str
+    issued_ms: int
+
+
+SignOnCommand = ConfigureSignOn | LinkIdentity | OpenSession | CloseSession | RemoveRole
 
 
 class RegisterSite(Message, frozen=True, tag=5):
@@ -299,7 +370,7 @@ class CopiedRelease(Message, frozen=True):
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
     restrictions: tuple[Restriction, ...]
     origin: ReleaseOrigin
-    site_times_ms: dict[str, int]  # As in `Request`.
+    site_times_ms: dict[str, int]  # As in `RecordedVotes`.
     decision: Decision  # An empty payer costs no quota.
     document: bytes = b""  # In its stored form.
 
@@ -355,8 +426,12 @@ Command = (
     | SetQuota
     | UpdateQuota
     | SetDefaultQuota
+    | SetDefaultMargin
+    | SaveItem
+    | WithdrawItem
     | SetToken
     | ConfirmToken
+    | SignOnCommand
     | RegisterSite
     | CreateDataset
     | ProposeRoster
@@ -421,7 +496,7 @@ class RecordVotes(Message, frozen=True, tag=70):
     time_ms: int
     positions: dict[str, Position]
     votes: tuple[tuple[bytes, int, bytes], ...]  # Release id, attempt, and the sites' signatures.
-    site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # As in `Request`.
+    site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # As in `RecordedVotes`.
 
 
 class CloseAttempt(Message, frozen=True):

@@ -44,6 +44,8 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
         "the attempt numbers": state.last_attempt,
         "the protocol versions": sorted(state.protocol_versions.items()),
         "the invitations": state.invitations,
+        "the sign-on settings": state.sign_on,
+        "the sessions": state.analyst_sessions,
         "the revocations": sorted(state.revocation_ids),
     }
     for name, analyst in state.analysts.items():
@@ -54,6 +56,7 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
             analyst.is_token_suspended,
         )
         parts[f"the quota of {name}"] = analyst.quota
+        parts[f"the identity of {name}"] = analyst.identity
     for name, site in state.sites.items():
         parts[f"the keys and authority of {name}"] = (site.member, site.authority)
     for name, dataset in state.datasets.items():

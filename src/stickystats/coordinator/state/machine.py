@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
+from stickystats.coordinator.state.admission import sweeps
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.admission.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.admission.open_requests import Observer
@@ -31,6 +32,7 @@ from stickystats.coordinator.state.model import (
     Session,
 )
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.registry.library import Library
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 
@@ -38,6 +40,10 @@ logger = logging.getLogger(__name__)
 
 MAX_SESSIONS = 64
 MAX_UNMATCHED_IDS = 8
+
+# These commands start no sweep. Neither they nor these entries change a total, policy or roster.
+_ADMISSIONS = (commands.Admit, commands.BindIdempotencyKey, commands.RecordOutcome)
+_CACHE_PRESERVING_ENTRIES = (commands.RecordVotes, commands.CloseBatch, commands.CloseAttempt)
 
 
 class CoordinatorMachine:
@@ -48,6 +54,7 @@ class CoordinatorMachine:
         self._records = records
         self.archive = Archive(records)
         self.registry = Registry(self.state, self.archive)
+        self.library = Library(self.state, records)
         self._observer = observer
         self._create_admission()
         # Of the latest documents that matched no attempt. Not replicated.
@@ -56,13 +63,13 @@ class CoordinatorMachine:
 
     def get_release(self, release_id: bytes) -> Request | ClosedRelease | None:
         """Return the open request, or else how the release last ended."""
-        return self.state.requests.get(release_id) or self.archive.get_release(release_id)
+        return self.admission.queue.find_request(release_id) or self.archive.get_release(release_id)
 
     def get_visible_release(self, release_id: bytes) -> Request | ClosedRelease | None:
         """As `get_release`, but for clients a cancelled release ends before its abort does."""
         release = self.get_release(release_id)
         if isinstance(release, Request) and not release.active_requesters:
-            return RefusedRelease(CANCELLED_REFUSAL, release.personal_refusals)
+            return RefusedRelease(CANCELLED_REFUSAL, release.delivery.personal_refusals)
         return release
 
     def has_outcome(self, call: commands.Call | None) -> bool:
@@ -80,7 +87,9 @@ class CoordinatorMachine:
         return versions
 
     def can_continue_sweeps(self) -> bool:
-        return self.state.unindexed_entry_count > 0 or self.admission.can_continue_sweeps()
+        return self.state.unindexed_entry_count > 0 or sweeps.can_continue_sweeps(
+            self.state, self.admission
+        )
 
     def apply(self, entry: commands.AnyEntry) -> None:
         rules_version = self.state.rules_version
@@ -91,14 +100,11 @@ class CoordinatorMachine:
             self._create_admission()
             upgrade_to_rules_2(self.state, self.admission)
             self._activate_held_rosters()
-        if isinstance(entry, commands.Submission) and isinstance(
-            entry.command, commands.Admit | commands.BindIdempotencyKey | commands.RecordOutcome
-        ):
-            return
-        # Only the entries of a release's own course are known to leave the caches valid.
-        if not isinstance(entry, commands.CloseBatch | commands.CloseAttempt):
-            self.admission.clear_caches()
-        self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
+        if not (isinstance(entry, commands.Submission) and isinstance(entry.command, _ADMISSIONS)):
+            if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
+                self.admission.clear_caches()
+            self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
+        self.admission.queue.store_spilled_requests()
 
     def _create_admission(self) -> None:
         admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission
@@ -107,7 +113,7 @@ class CoordinatorMachine:
 
     def _continue_sweeps(self, *, only_new: bool) -> None:
         superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
-        self.admission.continue_sweeps(only_new=only_new)
+        sweeps.continue_sweeps(self.state, self.admission, only_new=only_new)
         if any(item.proposed_roster_id and not item.supersession_sweep for item in superseding):
             self._refresh_datasets()
 
@@ -122,7 +128,7 @@ class CoordinatorMachine:
             case commands.CloseAttempt():
                 self._close_attempts(entry.positions, [entry])
             case commands.SaveDocumentPart():
-                self.admission.save_document_part(entry)
+                self.admission.catalogue.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
                 self._refresh_datasets(self._list_drained_names(entry))
@@ -132,7 +138,7 @@ class CoordinatorMachine:
                 self.registry.record_position(entry.site, entry.position)
                 for number, charges in settle_attempts(self.state, self.archive, entry):
                     defers_quota = may_have_lost_quota_charge(self.state, number)
-                    self.admission.record_site_charges(charges, defers_quota=defers_quota)
+                    self.admission.catalogue.record_site_charges(charges, defers_quota=defers_quota)
                 for name in self.state.datasets:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
@@ -161,9 +167,12 @@ class CoordinatorMachine:
                 continue
             self.admission.cancellations.apply_before_decision(request)
             if self.admission.supersession.decide_request(request):
-                request.vote_signatures.setdefault(attempt, signatures)
-                if not request.vote_time_ms:
-                    request.vote_time_ms, request.site_times_ms = entry.time_ms, entry.site_times_ms
+                request.votes.signatures.setdefault(attempt, signatures)
+                if not request.votes.time_ms:
+                    request.votes.time_ms, request.votes.site_times_ms = (
+                        entry.time_ms,
+                        entry.site_times_ms,
+                    )
 
     def _close_attempts(
         self, positions: dict[str, Position], entries: Iterable[commands.CloseAttempt]
@@ -268,8 +277,11 @@ class CoordinatorMachine:
         if isinstance(command, commands.AbandonReleases):
             self._abandon_releases(command)
             return Outcome()
+        if isinstance(command, commands.SaveItem | commands.WithdrawItem):
+            self.library.apply(command)
+            return Outcome()
         if isinstance(command, commands.RecordSiteCharges):
-            self.admission.record_site_charges(command)
+            self.admission.catalogue.record_site_charges(command)
             return Outcome()
         self.registry.apply(command)
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
@@ -279,6 +291,10 @@ class CoordinatorMachine:
                 self.admission.cancellations.start_revocation_sweep(command.name)
         elif isinstance(command, commands.CreateAnalyst):
             self.admission.ledger.quotas.open_recovered_accounts(command.name)
+        elif isinstance(command, commands.OpenSession):
+            if session := self.state.analyst_sessions.get(command.session_hash):
+                self.admission.ledger.quotas.open_recovered_accounts(session.analyst)
+            self.admission.retry_waiting()  # The role, and so the quota, may have changed.
         elif isinstance(
             command,
             commands.CreateDataset

@@ -6,8 +6,17 @@ from typing import Literal
 
 import msgspec
 
+from stickystats.coordinator.state.request_parts import (
+    Delivery,
+    LegacyFields,
+    QuotaReservation,
+    RecordedVotes,
+    RequestForm,
+)
+from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.messages import DatasetView, EarlierPayer, Position, Refusal, Restriction
+from stickystats.protocol.legacy_state import FormerlyInline
+from stickystats.protocol.messages import DatasetView, Position, Refusal, Restriction
 from stickystats.protocol.roster import Member
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
@@ -47,6 +56,18 @@ class QuotaAccount(Account):
     deferred_charges: dict[str, int] = msgspec.field(default_factory=dict)
 
 
+class Identity(msgspec.Struct, forbid_unknown_fields=True):
+    issuer: str
+    subject: str
+    link_id: bytes  # Random, so that a link which is made again has another revocation id.
+    issued_ms: int = 0  # Of the ID token that last set the role.
+
+
+class AnalystSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    analyst: str
+    expires_ms: int
+
+
 class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     token_hash: bytes | None
     is_administrator: bool
@@ -56,6 +77,9 @@ class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     token_expires_ms: int | None = None
     is_token_suspended: bool = False
     quota_version: int = 0  # Counts the changes of `quota`, except under `rules_version` 0.
+    identity: Identity | None = None  # See `registry.sign_on`.
+    # `quota` and `has_default_quota`, while the provider's groups make this an administrator.
+    quota_before_promotion: tuple[dict[str, QuotaLimit], bool] | None = None
 
 
 class Site(msgspec.Struct, forbid_unknown_fields=True):
@@ -108,6 +132,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
     default_quota: QuotaLimit = "default"
+    default_margin: int | None = None  # `None` is automatic; see `privacy.default_margin`.
     retry_sweep: Sweep | None = None  # Over the waiting requests.
     needs_retry: bool = False  # Another such sweep must follow.
     # Until it ends, no attempt starts and no further roster becomes active.
@@ -119,6 +144,8 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
     is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
+    # Dropped under a standing approval, and still in the roster that some steward approved.
+    missing_sites: tuple[str, ...] = ()
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -128,6 +155,12 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
             site: offset + common.get(site, Account())
             for site, offset in self.account_offsets.items()
         }
+
+    def get_charged_amount(self, site: str) -> int:
+        """As in `accounts`, without copying those of the other sites."""
+        if (offset := self.account_offsets.get(site)) is None:
+            return 0
+        return offset.charged + (self.common_account.charged if site in self.common_sites else 0)
 
     is_settling: bool = False  # A site of the active roster has an unsettled attempt.
     epoch_sweep: Sweep | None = None  # From a rollback until the dataset has recovered.
@@ -166,33 +199,14 @@ class Requester(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         return len(self.purpose.encode()) + REQUESTER_OVERHEAD_BYTES
 
 
-class Senders(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The analysts who sent one source of a request, and the groups of their idempotency keys."""
-
-    analysts: tuple[str, ...] = ()
-    key_groups: tuple[int, ...] = ()
-
-    def __or__(self, other: "Senders") -> "Senders":
-        analysts = tuple(dict.fromkeys(self.analysts + other.analysts))
-        return Senders(analysts, self.key_groups + other.key_groups)
-
-
 def get_source_digest(source: bytes) -> bytes:
     return sha256(source).digest()
 
 
 class Request(msgspec.Struct, forbid_unknown_fields=True):
-    """An accepted request. Its life:
+    """An accepted request. `transitions` has its life.
 
-    waiting (attempt 0) -> reserved (attempt > 0) -> decided -> published
-    waiting -> refused      what is charged already rules it out
-    reserved -> refused     every site has acknowledged the abort
-    reserved -> decided     every site's yes is logged, so a commit may be sent
-    reserved -> withdrawn   the coordinator aborts it, whatever the votes, and then refuses it
-    withdrawn -> waiting    its payer cancelled it, and another requester remains
-    decided -> superseded   a site that it needs left the roster; see `drops.supersession`
-
-    Only a reserved request holds budget and quota, and only it is sent to sites.
+    Only with an `attempt` does it hold budget and quota, and only then is it sent to sites.
     """
 
     release_id: bytes
@@ -201,40 +215,28 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     definitions: tuple[bytes, ...]
     costs: dict[bytes, int]  # By statistic id, in the unit of the budgets.
     requesters: list[Requester]  # The first is the payer: its quota is held, and sites judge it.
-    idempotency_keys: list[bytes] = []  # Those that were bound under `rules_version` 0.
-    attempt: int = 0
-    reserved_quota: int = 0
-    supersedes: list[int] = []
-    value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
-    document_part_keys: list[bytes] = []  # Saved, but not yet published.
-    is_quota_per_site: bool = False  # False if admitted by version 0.3.0 or an earlier one.
-    sequence: int = 0  # Ascends in `CoordinatorState.requests`.
-    key_groups: list[int] = []  # See `IdempotencyRecord`.
-    extra_quota: dict[str, int] = {}  # The `extra` amounts, by site, of the reserved quota.
-    personal_refusals: dict[str, Refusal] = {}  # By former requester; see `refusals`.
-    source: bytes = b""  # As in `Admit`.
-    has_margin: bool = False  # In the body of any requester.
-    inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
-    vote_signatures: dict[int, bytes] = {}  # From `RecordVotes`, by `attempt` or `supersedes`.
-    vote_time_ms: int = 0
-    site_times_ms: dict[str, int] = {}  # Of the sites whose date was later than `vote_time_ms`.
     restrictions: tuple[Restriction, ...] = ()
-    earlier_payers: tuple[EarlierPayer, ...] = ()  # From its decision; see `payers`.
+    value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
+
+    sequence: int = 0  # Ascends in order of admission.
+    is_spilled: bool = False  # See `admission.open_requests`.
+    attempt: int = 0
+    supersedes: list[int] = []  # See `drops.supersession`.
     is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
     withdrawal: Refusal | None = None  # The answer, once the sites have acknowledged the abort.
     dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
-    deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
-    # Only in checkpoints of version 0.6.0; see `legacy.sources`.
-    sources: dict[bytes, str] = {}
-    senders: dict[bytes, Senders] = {}
-    target_network_id: bytes = b""
-    requires_charged_draws: bool = False
-    rollback_id: bytes = b""
+    document_part_keys: list[bytes] = []  # Saved, but not yet published.
+
+    form: FormerlyInline[RequestForm] = msgspec.field(default_factory=RequestForm)
+    quota: FormerlyInline[QuotaReservation] = msgspec.field(default_factory=QuotaReservation)
+    votes: FormerlyInline[RecordedVotes] = msgspec.field(default_factory=RecordedVotes)
+    delivery: FormerlyInline[Delivery] = msgspec.field(default_factory=Delivery)
+    legacy: FormerlyInline[LegacyFields] = msgspec.field(default_factory=LegacyFields)
 
     @property
     def is_legacy(self) -> bool:
         """If so, its entries must write the records that version 0.3.0 wrote for them."""
-        return not self.is_quota_per_site
+        return not self.quota.is_per_site
 
     @property
     def analyst(self) -> str:
@@ -249,34 +251,45 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     def size_bytes(self) -> int:
         return sum(map(len, self.definitions))
 
+    @property
+    def body_size_bytes(self) -> int:
+        return sum(map(len, self.definitions), len(self.form.source))
+
     def list_sizes(self) -> list[tuple[str, int]]:
         """Return the size in bytes of each part, with the analyst whose share it takes."""
-        return [
-            (self.analyst, self.size_bytes + len(self.source)),
-            *[(item.analyst, item.size_bytes) for item in self.requesters],
-            *[(analyst, len(source)) for source, analyst in self.sources.items()],
-        ]
+        payer, *others = self.requesters
+        sizes = [(payer.analyst, self.body_size_bytes + payer.size_bytes)]
+        if others or self.legacy.sources:
+            sizes += [(item.analyst, item.size_bytes) for item in others]
+            sizes += [(analyst, len(source)) for source, analyst in self.legacy.sources.items()]
+        return sizes
+
+    def copy(self, **changes: object) -> "Request":
+        """Unlike `msgspec.structs.replace`, it shares no part with the original."""
+        names = ("form", "quota", "votes", "delivery", "legacy")
+        parts = {name: msgspec.structs.replace(getattr(self, name)) for name in names}
+        return msgspec.structs.replace(self, **parts | changes)
 
     def copy_without_attempt(self) -> "Request":
-        request = msgspec.structs.replace(
-            self, attempt=0, reserved_quota=0, extra_quota={}, supersedes=[], document_part_keys=[]
-        )
-        request.vote_signatures, request.vote_time_ms, request.site_times_ms = {}, 0, {}
-        request.is_decided, request.earlier_payers, request.withdrawal = False, (), None
+        request = self.copy(attempt=0, supersedes=[], document_part_keys=[])
+        request.quota = QuotaReservation(is_per_site=self.quota.is_per_site)
+        request.votes, request.is_decided, request.withdrawal = RecordedVotes(), False, None
         return request
 
     def merge_requesters(self, other: "Request") -> None:
         """Answer those who wait for `other` too. The payer stays."""
         self.requesters = list(dict.fromkeys(self.requesters + other.active_requesters))
         analysts = {requester.analyst for requester in other.active_requesters}
-        self.deferred_cancellations = tuple(
-            name for name in self.deferred_cancellations if name not in analysts
+        self.delivery.deferred_cancellations = tuple(
+            name for name in self.delivery.deferred_cancellations if name not in analysts
         )
-        self.key_groups = self.key_groups + other.key_groups
-        self.has_margin |= other.has_margin
-        self.personal_refusals = self.personal_refusals | other.personal_refusals
+        self.delivery.key_groups = self.delivery.key_groups + other.delivery.key_groups
+        self.form.has_margin |= other.form.has_margin
+        self.delivery.personal_refusals = (
+            self.delivery.personal_refusals | other.delivery.personal_refusals
+        )
         for requester in self.active_requesters:
-            self.personal_refusals.pop(requester.analyst, None)
+            self.delivery.personal_refusals.pop(requester.analyst, None)
 
 
 class Session(msgspec.Struct, forbid_unknown_fields=True):
@@ -313,10 +326,12 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     catalogue_size: int = 0
     offer_version: int = 1  # Counts changes to sites, rosters and schemas.
     analysts: dict[str, Analyst] = {}
+    sign_on: SignOnSettings | None = None
+    analyst_sessions: dict[bytes, AnalystSession] = {}  # By the hash of a token, oldest first.
     sites: dict[str, Site] = {}
     invitations: dict[str, Invitation] = {}  # By site.
     datasets: dict[str, Dataset] = {}
-    requests: dict[bytes, Request] = {}  # By release id, in order of admission.
+    requests: dict[bytes, Request] = {}  # By release id. Between entries, none is spilled.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
     keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
@@ -324,6 +339,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rules_version: int = 0
     protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0
+    first_spilled_sequence: int = 0  # 0 if no request is spilled.
     unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
@@ -377,14 +393,16 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     def predates_rollback(self, request: Request) -> bool:
         """Only in logs of version 0.6.0: whether lost entries can have ended `request`."""
         needs_id = self.rollback is not None and self.rollback.needs_id
-        return self.rules_version == 1 and (needs_id or request.rollback_id != self.rollback_id)
+        return self.rules_version == 1 and (
+            needs_id or request.legacy.rollback_id != self.rollback_id
+        )
 
     def may_have_sent_commit(self, request: Request) -> bool:
         """Return whether any leader can have sent a commit of its attempt or of a predecessor."""
         if self.rules_version >= 2:
             return request.is_decided
         is_unrecorded = min((request.attempt, *request.supersedes)) <= self.last_unrecorded_attempt
-        return bool(request.vote_signatures) or is_unrecorded or not self.rules_version
+        return bool(request.votes.signatures) or is_unrecorded or not self.rules_version
 
 
 def select_later_dates(site_times_ms: dict[str, int], time_ms: int) -> dict[str, int]:

@@ -6,7 +6,7 @@ Only well-formed texts contribute, so a damaged code stays outside the draft and
 import re
 from collections.abc import Collection
 
-from stickystats.query.schema.code_systems import propose_systems
+from stickystats.query.schema.code_systems import CODE_SYSTEMS, propose_systems
 from stickystats.query.schema.codes import FLOAT_SPELLING, find_notation_error
 
 # Such a text can be a valid code of an unlisted system, such as the NDC 00093104801.
@@ -18,6 +18,13 @@ def infer_systems(codes: Collection[str]) -> list[str]:
     well_formed = list(filter(_WELL_FORMED_CODE.fullmatch, remove_notation_errors(codes)))
     is_majority = 2 * len(well_formed) > len(codes)
     return propose_systems(codes) or (propose_systems(well_formed) if is_majority else [])
+
+
+def has_both_icd_versions(codes: Collection[str]) -> bool:
+    """Return whether `codes` are ICD-10 and ICD-9 codes. The latter have several widths."""
+    icd10_codes = set(filter(CODE_SYSTEMS["icd10"].normalize, codes))
+    is_hcpcs = all(map(CODE_SYSTEMS["hcpcs"].normalize, icd10_codes))  # J1815 fits both.
+    return not is_hcpcs and "icd9" in propose_systems(set(codes) - icd10_codes)
 
 
 def infer_pattern(codes: Collection[str]) -> str:

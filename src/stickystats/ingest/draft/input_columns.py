@@ -1,6 +1,7 @@
 """Declaring one column of a query's input from its values.
 
 An inputs file stays at the site, so unlike a schema's, these declarations cover rare values too.
+A column whose values admit several readings is `undecided`, and lists them for the steward.
 """
 
 import datetime
@@ -8,14 +9,15 @@ import math
 import re
 from collections import Counter
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from stickystats.ingest.draft import code_syntax, declarations, identifiers
-from stickystats.ingest.sql.declarations import MAX_TIMESTAMP
+from stickystats.ingest.draft import ambiguity, code_syntax, declarations, identifiers
+from stickystats.ingest.problems import quote_value
+from stickystats.ingest.sql.declarations import MAX_TIMESTAMP, MIN_TIMESTAMP
 from stickystats.ingest.toml_text import quote_string
 from stickystats.ingest.values import key_formats, spelling
 from stickystats.ingest.values.array_literals import convert_array_literals
@@ -35,6 +37,7 @@ from stickystats.store.options import DecimalSeparator, LoadOptions
 
 MAX_DISTINCT_VALUES = 2_000
 MAX_FORMATS = 10_000
+MAX_LISTED_WORDS = 100  # In the `null` of a choice.
 MIN_RANGE_VALUES = 10  # With fewer distinct numbers, a gap below 99 can be chance.
 FLOAT_SCALE = 6  # More decimal places are kept only for small numbers.
 
@@ -54,12 +57,14 @@ class ColumnProfile:
     is_list: bool = False
     is_typed: bool = False  # Whether Arrow, and not the exporter, wrote the values as text.
     is_supported: bool = True
+    is_nested: bool = False  # Whether it is a map, or a list of maps, lists or structs.
     _formats: set[str | int] = field(default_factory=set)
 
     def add_array(self, array: pa.Array) -> None:
         self.row_count += len(array)
         if is_list_type(array.type):
             self.is_list, array = True, array.flatten()
+        self.is_nested |= pa.types.is_nested(array.type)
         self.is_typed = not is_text_type(array.type)
         if array.type == pa.uuid():
             array = pa.array([value and str(value) for value in array.to_pylist()], pa.string())
@@ -104,16 +109,31 @@ class ColumnDraft:
     type: str
     fields: list[str] = field(default_factory=list)
     comment: str = ""
-    warning: str = ""
     references: str = ""
+    null_tokens: Collection[str] = ()
+    is_nullable: bool = False
+    reason: str = ""  # Why the column is undecided.
+    choices: list["ColumnDraft"] = field(default_factory=list)  # Of an undecided column.
 
     def format_declaration(self) -> str:
-        fields = ", ".join([f'type = "{self.type}"', *self.fields])
-        fields += f", references = {quote_string(self.references)}" * bool(self.references)
-        return f"{{ {fields} }}" + f"  # {self.comment}" * bool(self.comment)
+        fields = [f'type = "{self.type}"', *self.fields]
+        if self.type != "codes" and (self.is_nullable or self.null_tokens):
+            fields.append("nullable = true")
+        fields += [f"null = {_format_list(self.null_tokens)}"] * bool(self.null_tokens)
+        fields += [f"references = {quote_string(self.references)}"] * bool(self.references)
+        fields += [f"reason = {quote_string(self.reason)}"] * bool(self.reason)
+        return f"{{ {', '.join(fields)} }}" + f"  # {self.comment}" * bool(self.comment)
+
+
+def _declare_undecided(reason: str, *drafts: ColumnDraft) -> ColumnDraft:
+    choices = [choice for draft in drafts for choice in draft.choices or [draft]]
+    return ColumnDraft("undecided", reason=reason, choices=choices)
 
 
 def declare_input_column(name: str, profile: ColumnProfile, options: LoadOptions) -> ColumnDraft:
+    if profile.is_nested:
+        reason = "it has maps or nested lists, which a query can read only as unchecked JSON text"
+        return _declare_undecided(reason, ColumnDraft("text", is_nullable=True))
     if not profile.is_supported:
         return ColumnDraft("ignored", comment="Its type is not supported.")
     tokens = _find_null_tokens(name, profile.counts, options)
@@ -128,10 +148,9 @@ def declare_input_column(name: str, profile: ColumnProfile, options: LoadOptions
     draft = (
         _declare_identifier(counts) if is_key else _declare_values(name, counts, profile, options)
     )
-    if draft.type != "codes" and (tokens or "" in profile.counts or not counts):
-        draft.fields.append("nullable = true")
-    if tokens:
-        draft.fields.append(f"null = {_format_list(tokens)}")
+    for choice in draft.choices or [draft]:
+        choice.is_nullable = "" in profile.counts or not counts
+        choice.null_tokens = [*choice.null_tokens, *tokens]
     return draft
 
 
@@ -187,34 +206,63 @@ def _declare_values(
         return ColumnDraft("text", comment="No row has a value.")
     dates = [text for text in counts if spelling.parse_date(text, options.date_order)]
     numbers = [text for text in counts if spelling.parse_number(text)]
-    word_count = len(counts) - max(len(dates), len(numbers))
     # A room such as A101 has the syntax of a code, and so has a weight such as 102.5.
-    is_code = _CODE_NAME.search(name.lower()) or _propose_systems(
-        [text for text in counts.keys() - numbers if "." in text]
+    is_code = bool(
+        _CODE_NAME.search(name.lower())
+        or _propose_systems([text for text in counts.keys() - numbers if "." in text])
     )
     # As numbers, 0389 would lose its zero, and 250.0 would equal 250.00.
     has_zeros = any(re.match(r"0\d\d", text) for text in numbers)
     if systems and is_code and (has_zeros or len(dates) < len(counts)):
         return _declare_codes("code", systems, texts)
     if has_zeros:
-        return _declare_padded_numbers(counts)
-    # A few words among many numbers stop the load. As text, the numbers would sort wrongly.
-    if word_count <= min(3, len(counts) // 10) or (len(dates) >= word_count and not numbers):
-        if len(dates) >= len(numbers):
-            return _declare_dates(dates, options)
-        return _declare_numbers(numbers, "." if profile.is_typed else options.decimal_separator)
+        return _check_labels(_declare_padded_numbers(counts), counts)
     booleans = {spelling.BOOLEANS.get(text.lower()) for text in counts}
-    if None not in booleans and (len(booleans) == 2 or max(map(len, counts)) > 1):
+    is_boolean = None not in booleans and (len(booleans) == 2 or max(map(len, counts)) > 1)
+    if is_boolean and len(numbers) < len(counts):
         return ColumnDraft("boolean")
-    if identifiers.is_identifier_name(name) and all(map(spelling.has_digit, counts)):
-        return _declare_identifier(counts)
-    draft = _declare_words(counts, profile.row_count)
-    if word_count < len(counts) and not is_code:
-        draft.warning = (
-            "it has both words and numbers or dates, so a query gets text, in which '9' exceeds "
-            "'10'; cast it in the query, or declare its type and list the words in `null`"
-        )
-    return draft
+    is_identifier = identifiers.is_identifier_name(name)
+    labels = _declare_words(counts, profile.row_count)
+    if not (scalars := max(dates, numbers, key=len)):
+        is_identifier = is_identifier and all(map(spelling.has_digit, counts))
+        return _declare_identifier(counts) if is_identifier else _check_labels(labels, counts)
+    separator = "." if profile.is_typed else options.decimal_separator
+    scalar = (
+        _declare_dates(dates, options) if scalars is dates else _declare_numbers(numbers, separator)
+    )
+    words = sorted(counts.keys() - scalars)
+    if scalar and not words:
+        reason = ambiguity.describe_mixed_padding(counts)
+        return _declare_undecided(reason, scalar, labels) if reason else scalar
+    if not words or not _is_mostly_scalar(len(words), len(counts), bool(numbers)):
+        if words and is_identifier and all(map(spelling.has_digit, counts)):
+            return _declare_identifier(counts)
+        is_ordered = labels.type == "category" and ambiguity.are_fixed_width_integers(scalars)
+        if is_code or is_identifier or is_ordered:
+            return _check_labels(labels, counts)
+    if scalar is None:
+        return _declare_undecided("its numbers have over 18 digits, and text has no sum", labels)
+    for choice in scalar.choices or [scalar]:
+        choice.null_tokens = [*choice.null_tokens, *words[:MAX_LISTED_WORDS]]
+    reason = ambiguity.describe_mixed_padding(counts) or (
+        f"it has {'dates' if scalars is dates else 'numbers'} such as {quote_value(scalars[0])} "
+        f"and other text such as {quote_value(words[0])}, and as text '9' exceeds '10'"
+    )
+    return _declare_undecided(reason, scalar, labels)
+
+
+def _is_mostly_scalar(word_count: int, value_count: int, has_numbers: bool) -> bool:
+    if has_numbers:
+        return word_count <= min(3, value_count // 10)
+    return 2 * word_count <= value_count
+
+
+def _check_labels(draft: ColumnDraft, texts: Collection[str]) -> ColumnDraft:
+    """Return `draft`, which keeps `texts` as written, or as a choice if some may be damaged."""
+    reason = ambiguity.describe_converted_values(texts)
+    if not code_syntax.has_both_icd_versions(texts):
+        reason = reason or ambiguity.describe_mixed_padding(texts)
+    return _declare_undecided(reason, draft) if reason else draft
 
 
 def _declare_words(counts: Counter[str], row_count: int) -> ColumnDraft:
@@ -239,16 +287,30 @@ def _declare_padded_numbers(texts: Collection[str]) -> ColumnDraft:
 
 
 def _declare_codes(column_type: str, systems: list[str], texts: Collection[str]) -> ColumnDraft:
+    codes = _split_codes(texts)
     if len(systems) == 1:
-        return ColumnDraft(column_type, [f'system = "{systems[0]}"'])
+        draft = ColumnDraft(column_type, [f'system = "{systems[0]}"'])
+        # Any 3 to 5 digits fit ICD-9, as do ZIP codes that have lost their zeros.
+        reason = all(map(str.isdigit, codes)) and ambiguity.describe_mixed_padding(codes)
+        return (
+            _declare_undecided(reason, draft, _declare_pattern(column_type, codes))
+            if reason
+            else draft
+        )
     comment = f"Replace the pattern with a system: {' or '.join(systems)}." * bool(systems)
-    pattern = code_syntax.infer_pattern(_split_codes(texts))
-    return ColumnDraft(column_type, [f"pattern = {quote_string(pattern)}"], comment=comment)
+    draft = _declare_pattern(column_type, codes, comment)
+    return _check_labels(draft, code_syntax.remove_notation_errors(codes))
+
+
+def _declare_pattern(column_type: str, codes: Collection[str], comment: str = "") -> ColumnDraft:
+    pattern = code_syntax.infer_pattern(codes)
+    return ColumnDraft(column_type, [f"pattern = {quote_string(pattern)}"], comment)
 
 
 def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
     order = options.date_order or spelling.find_date_order(texts)
     years, sentinels, has_time, has_short_year = [], [], False, False
+    early_dates = []
     for text in texts:
         readings = spelling.parse_date(text, options.date_order)
         dates = sorted(readings.get(order) or next(iter(readings.values())))
@@ -260,6 +322,8 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
             sentinels.append(text)
         else:
             years.append(dates[0].year)
+            if dates[-1] < MIN_TIMESTAMP:
+                early_dates.append(text)
             time_text = text[len(spelling.remove_time(text)) :]
             has_time |= bool(re.search("[1-9]", time_text))
     last = datetime.date.today().year
@@ -271,12 +335,22 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
         f"min = {first:04}-01-{2 if (first, 1, 1) in _SENTINEL_DATES else 1:02}",
         f"max = {last:04}-12-31",
     ]
-    return ColumnDraft(
+    draft = ColumnDraft(
         "timestamp" if has_time else "date", bounds, _describe_sentinels(sentinels) or comment
     )
+    return _check_extremes(draft, early_dates)
 
 
-def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> ColumnDraft:
+def _check_extremes(draft: ColumnDraft, texts: list[str]) -> ColumnDraft:
+    """Return `draft`, or a choice if its bounds include `texts` that may mark a missing value."""
+    if not texts:
+        return draft
+    reason = f"the extreme value {quote_value(texts[0])} may mark a missing value"
+    return _declare_undecided(reason, replace(draft, null_tokens=texts[:MAX_LISTED_WORDS]), draft)
+
+
+def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> ColumnDraft | None:
+    """Return None if the numbers exceed MAX_MAGNITUDE."""
     numbers = declarations.read_numbers(texts, separator)
     markers = _find_markers(set(numbers.values()))
     values = set(numbers.values()) - markers
@@ -290,16 +364,12 @@ def _declare_numbers(texts: list[str], separator: DecimalSeparator | None) -> Co
     while scale > FLOAT_SCALE and max(maximum, -minimum) * 10**scale >= MAX_MAGNITUDE:
         scale -= 1
     if max(maximum, -minimum) * 10**scale > MAX_MAGNITUDE:
-        return ColumnDraft("text", comment="Its numbers have over 18 digits.")
+        return None
     fields = [f"scale = {scale}"] * bool(scale) + [f"min = {minimum}", f"max = {maximum}"]
     sentinels = [text for text, number in numbers.items() if number in markers]
     draft = ColumnDraft("decimal" if scale else "integer", fields, _describe_sentinels(sentinels))
-    if len(values) >= MIN_RANGE_VALUES and (codes := declarations.find_missing_value_codes(values)):
-        draft.warning = (
-            f"the extreme value {codes[0]} will load as a number; if it marks a missing value, "
-            "list it in `null`"
-        )
-    return draft
+    codes = declarations.find_missing_value_codes(values) if len(values) >= MIN_RANGE_VALUES else []
+    return _check_extremes(draft, [text for text, number in numbers.items() if number in codes])
 
 
 def _describe_sentinels(texts: list[str]) -> str:

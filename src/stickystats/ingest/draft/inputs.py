@@ -36,6 +36,7 @@ _HEADER = """\
 # A draft of a query's inputs: review every line, then pass it as `--sql QUERY --inputs FILE`.
 # A value outside its declaration stops a load, and any other is trusted. So narrow the bounds to
 # what is plausible, and list each marker of a missing value in `null`.
+# No query can read an "undecided" column. Replace its line with one of the choices below it.
 # This file quotes records, so keep it at the site.
 """
 _PART_NAME = re.compile(r"(part|data|chunk)([-_]?\d.*)?|\d.*|[\da-f]{8}[-\da-f]*")
@@ -63,10 +64,10 @@ def draft_inputs(paths: Sequence[Path], options: LoadOptions | None = None) -> I
     }
     _add_references(tables)
     warnings = [
-        f"{table_name}.{name}: {column.warning}"
+        f"a load will fail if its query reads the undecided {table_name}.{name}: {column.reason}"
         for table_name, table in tables.items()
         for name, column in table.columns.items()
-        if column.warning
+        if column.reason
     ]
     problems = []
     for problem in _find_problems(_format_tables(tables), paths, options):
@@ -229,9 +230,9 @@ def _format_tables(tables: dict[str, _TableDraft]) -> str:
     for table_name, table in tables.items():
         width = max(map(len, map(format_key, table.columns)), default=0)
         lines.append(f"[{format_key(table_name)}]")
-        lines += [
-            f"{format_key(name):{min(width, 32)}} = {column.format_declaration()}"
-            for name, column in table.columns.items()
-        ]
+        for name, column in table.columns.items():
+            label = f"{format_key(name):{min(width, 32)}}"
+            lines.append(f"{label} = {column.format_declaration()}")
+            lines += [f"# {label} = {choice.format_declaration()}" for choice in column.choices]
         lines.append("")
     return "\n".join(lines)

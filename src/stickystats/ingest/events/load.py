@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from stickystats.ingest.events.checks import Violation, find_overlaps, limit_events
 from stickystats.ingest.events.fingerprint import DIGEST_DTYPE, combine_digests, hash_patients
@@ -13,17 +14,19 @@ from stickystats.ingest.events.partitions import choose_partitioning
 from stickystats.ingest.events.patients import PatientIndex
 from stickystats.ingest.events.reading import TableReader
 from stickystats.ingest.events.sorted_table import SortedEventTable
+from stickystats.ingest.events.visits import VISIT_TABLE, resolve_visits
 from stickystats.ingest.formats.source import Source
 from stickystats.ingest.problems import InvalidSource, Problem, ProblemLog, quote_value
 from stickystats.ingest.table import NormalizedTable, declare_key
 from stickystats.query.schema.model import Schema
+from stickystats.store.build.memory import count_threads
 from stickystats.store.build.output import Array
-from stickystats.store.options import LoadError, LoadOptions, Progress, ProgressCallback
+from stickystats.store.options import LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
 
 # The peak memory of a partition's sort is this many bytes and copies of its record per event.
-SORT_BYTES_PER_EVENT = 40
-SORT_RECORD_COPIES = 2
+SORT_BYTES_PER_EVENT = 48
+SORT_RECORD_COPIES = 3
 
 
 class TableReport(msgspec.Struct, frozen=True):
@@ -47,6 +50,7 @@ class LoadedEvents:
     tables: dict[str, SortedEventTable]
     reports: dict[str, TableReport]  # Without the missing tables.
     thinned_patient_count: int
+    missing_names: tuple[str, ...]  # Sorted: the missing tables, and each missing "table.column".
 
 
 def load_events(
@@ -61,21 +65,31 @@ def load_events(
     """A table that `sources` lacks is missing from the snapshot. Raises LoadError or OSError."""
     schema, partitioning = rows.schema, choose_partitioning(rows.row_count)
     partition_rows, partition_count = partitioning
+    pa.default_memory_pool().release_unused()  # NumPy cannot reuse what Arrow has freed.
     patients = PatientIndex(rows, positions, declare_key(schema, options))
     readers = {
-        it.name: TableReader(schema, it, partitioning, work_directory / "read" / it.name, options)
+        it.name: TableReader(
+            schema,
+            it,
+            sources.get(it.name, ()),
+            partitioning,
+            work_directory / "read" / it.name,
+            options,
+        )
         for it in sorted(schema.tables, key=lambda table: table.name)
     }
     _read_tables(readers, sources, patients, on_progress)
     _raise_read_problems(readers, options)
     tables = {
-        name: SortedEventTable(reader, partitioning, work_directory / "sorted" / name)
+        name: SortedEventTable(
+            reader, readers.get(VISIT_TABLE), partitioning, work_directory / "sorted" / name
+        )
         for name, reader in readers.items()
     }
     results = map_in_order(
         lambda index: _finish_partition(schema, tables, index, partition_rows),
         range(partition_count),
-        _count_sort_threads(readers, options),
+        count_threads(_list_sort_sizes_bytes(readers), options),
     )
     digests = np.empty((partition_count, partition_rows), DIGEST_DTYPE)
     problems, thinned_patient_count = ProblemLog(), 0
@@ -89,15 +103,23 @@ def load_events(
         on_progress(Progress("sort_events", index + 1, partition_count))
     if problems:
         raise InvalidSource(problems.values(), [])
+    missing_names = (tables.keys() - sources.keys()) | {
+        f"{name}.{column}"
+        for name, table_sources in sources.items()
+        for source in table_sources
+        for column in source.missing_columns
+    }
     fingerprint = combine_digests(
         row_fingerprint,
         tables.values(),
-        tables.keys() - sources.keys(),
+        missing_names,
         digests.reshape(-1),
         patients.sort_positions_by_key(),
     )
     reports = {name: _create_report(readers[name], tables[name]) for name in sources}
-    return LoadedEvents(fingerprint, tables, reports, thinned_patient_count)
+    return LoadedEvents(
+        fingerprint, tables, reports, thinned_patient_count, tuple(sorted(missing_names))
+    )
 
 
 def _read_tables(
@@ -110,8 +132,8 @@ def _read_tables(
     total = None if None in row_counts else sum(filter(None, row_counts))
     completed = 0
     on_progress(Progress("read_events", 0, total))
-    for name, table_sources in sources.items():
-        for row_count in readers[name].read_sources(table_sources, patients):
+    for name in sources:
+        for row_count in readers[name].read_sources(patients):
             completed += row_count
             on_progress(Progress("read_events", completed, total))
     on_progress(Progress("read_events", completed, completed))
@@ -135,29 +157,25 @@ def _raise_read_problems(readers: dict[str, TableReader], options: LoadOptions) 
         raise InvalidSource(problems, [], advice)
 
 
-def _count_sort_threads(readers: dict[str, TableReader], options: LoadOptions) -> int:
-    """Return how many of the largest partitions fit into half of the memory limit, at least 1."""
+def _list_sort_sizes_bytes(readers: dict[str, TableReader]) -> list[int]:
     table_sizes_bytes = [
         np.array(it.files.record_counts, np.int64)
         * (SORT_BYTES_PER_EVENT + SORT_RECORD_COPIES * it.files.dtype.itemsize)
         for it in readers.values()
     ]
-    sizes_bytes = np.sort(np.sum(table_sizes_bytes, axis=0))[::-1][: options.threads]
-    if (required_bytes := sizes_bytes.max(initial=0)) > options.memory_limit_bytes:
-        raise LoadError(
-            f"sorting these events needs --memory-limit {(required_bytes >> 20) + 1} or more; "
-            "check that the export does not give one key to the events of many patients"
-        )
-    return max(1, int(np.sum(np.cumsum(sizes_bytes) <= options.memory_limit_bytes // 2)))
+    return list(np.sum(table_sizes_bytes, axis=0).tolist())
 
 
 def _finish_partition(
     schema: Schema, tables: dict[str, SortedEventTable], index: int, patient_count: int
 ) -> tuple[Array, int, list[Violation]]:
     """Return the patients' digests, the number of patients thinned, and the failed checks."""
-    records = {name: table.sort_partition(index) for name, table in tables.items()}
-    thinned_count, violations = limit_events(schema, records, patient_count)
-    violations += find_overlaps(schema, records)
+    columns = {name: table.take_unsorted_columns(index) for name, table in tables.items()}
+    null_ordinals = {name: table.visit_null_ordinals for name, table in tables.items()}
+    violations = resolve_visits(columns, null_ordinals)
+    records = {name: table.sort_columns(columns.pop(name)) for name, table in tables.items()}
+    thinned_count, excess_violations = limit_events(schema, records, patient_count)
+    violations += excess_violations + find_overlaps(schema, records)
     for name, table in tables.items():
         table.files.append_records(index, records[name])
     return hash_patients(list(records.values()), patient_count), thinned_count, violations

@@ -23,13 +23,19 @@ def sort_events(table: EventTable, positions: Array, columns: Mapping[str, Array
             order = [*map(column.value_indexes.__getitem__, sorted(column.values))]
             keys.append(np.argsort([*order, len(order)]).astype(np.uint16).take(ordinals))
         elif ordinals.dtype == np.uint64:
-            keys += [(ordinals >> 32).astype(np.uint32), ordinals.astype(np.uint32)]
+            keys += split_words(ordinals)
         else:
             keys.append(ordinals)
-    return _sort_rows(keys, len(positions))
+    return sort_rows(keys, len(positions))
 
 
-def _sort_rows(keys: Iterable[Array], row_count: int) -> Array:
+def split_words(values: Array) -> list[Array]:
+    """Return the high and the low half of the uint64 `values`, as keys for `sort_rows`."""
+    halves = values.view(np.uint32)
+    return [halves[1::2], halves[::2]]
+
+
+def sort_rows(keys: Iterable[Array], row_count: int) -> Array:
     """As `np.lexsort`, with the most significant key first. A key has at most 32 bits.
 
     Each round packs as many keys as fit into 64 bits, and sorts only the rows that are still tied.
@@ -44,7 +50,7 @@ def _sort_rows(keys: Iterable[Array], row_count: int) -> Array:
         while remaining and remaining[0][1] <= free_bits:
             key, bit_count = remaining.popleft()
             words <<= np.uint64(bit_count)
-            words |= key if isinstance(tied, slice) else key.take(rows)
+            words |= key if isinstance(tied, slice) else key[rows]
             free_bits -= bit_count
         permutation = np.argsort(words)
         order[tied] = rows.take(permutation)

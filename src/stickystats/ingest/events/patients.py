@@ -36,10 +36,9 @@ class PatientIndex:
     def join_keys(self, array: pa.Array) -> tuple[Array, list[Problem]]:
         """Return each row's position, or NO_POSITION. Raises ColumnTypeError."""
         if pa.types.is_integer(array.type) or array.type == pa.string():
-            # Most exports list a patient's events together.
-            runs = pc.run_end_encode(array)
-            lengths = np.diff(runs.run_ends.to_numpy(), prepend=0)
-            positions = np.repeat(self._find_positions(runs.values), lengths)
+            # Most exports have few patients in a batch.
+            encoded = pc.dictionary_encode(array, null_encoding="encode")
+            positions = self._find_positions(encoded.dictionary).take(encoded.indices)
         else:
             positions = self._find_positions(array)
         rows = np.flatnonzero(positions == NO_POSITION)

@@ -8,15 +8,17 @@ from functools import cache
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
 
 from stickystats.ingest.events.partitions import (
     POSITION_FIELD,
-    PartitionedBatch,
     PartitionFiles,
     Partitioning,
     partition_batch,
 )
 from stickystats.ingest.events.patients import PatientIndex
+from stickystats.ingest.events.visits import ID_FIELD
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
 from stickystats.ingest.problems import Problem, ProblemLog, locate_problems
 from stickystats.ingest.table import accept_rare_values, may_be_rare
@@ -28,12 +30,14 @@ from stickystats.ingest.values.parsing import Conventions
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import format_units
+from stickystats.store.build.memory import get_buffer_bytes
 from stickystats.store.build.output import Array
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import interleave_iterators, map_in_order
 
 MEMORY_BYTES_PER_READER = 512 << 20
+THREADS_PER_PARQUET_READER = 4
 END_BEFORE_START = "is before the event's start"
 
 _Normalizer = ScalarNormalizer | CodeNormalizer
@@ -42,7 +46,7 @@ _Normalizer = ScalarNormalizer | CodeNormalizer
 @dataclass(frozen=True)
 class _Task:
     source: Source
-    batch: SourceBatch
+    read_batch: Callable[[], SourceBatch]
     headers: dict[str, str]
     normalizers: dict[str, _Normalizer]
 
@@ -53,7 +57,7 @@ class _Result:
     problems: list[Problem] = field(default_factory=list)
     invalid_counts: dict[str, int] = field(default_factory=dict)
     code_counts: dict[str, Array] = field(default_factory=dict)
-    batch: PartitionedBatch | None = None  # None if a column is missing or unreadable.
+    batch: pa.Array | None = None  # None if a column is missing or unreadable.
 
 
 class TableReader:
@@ -63,17 +67,21 @@ class TableReader:
         self,
         schema: Schema,
         table: EventTable,
+        sources: Sequence[Source],
         partitioning: Partitioning,
         directory: Path,
         options: LoadOptions,
     ) -> None:
         self.table = table
-        self.dictionaries = {it.name: CodeDictionary() for it in table.columns if it.type == "code"}
+        self.visit_columns = sources[0].visit_columns if sources else None
+        columns = tuple(it for it in table.columns if it.name not in (self.visit_columns or ()))
+        self.dictionaries = {it.name: CodeDictionary() for it in columns if it.type == "code"}
+        self._id_fields = [] if self.visit_columns is None else [ID_FIELD]
         fields = [
-            (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it))
-            for it in table.columns
+            (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it)) for it in columns
         ]
-        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields])
+        id_fields = [(name, np.int64) for name in self._id_fields]
+        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields])
         self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
         self.row_count = 0  # Including invalid events.
         self.problems = ProblemLog()  # Those that stop the load in any case.
@@ -85,30 +93,38 @@ class TableReader:
         self._source_errors: list[str] = []  # Reader threads append to it.
         self._normalizer_lock = threading.Lock()  # `cache` alone allows concurrent duplicates.
         self._schema = schema
-        self._table_schema = schema.select_table(table)
+        self._table_schema = schema.select_table(replace(table, columns=columns))
+        self._columns = columns
+        self._sources = sources
         self._partitioning = partitioning
         self._options = options
 
-    def read_sources(self, sources: Sequence[Source], patients: PatientIndex) -> Iterator[int]:
+    def read_sources(self, patients: PatientIndex) -> Iterator[int]:
         """Yield the row count of each batch."""
         options = self._options
-        pending: list[PartitionedBatch] = []
+        pending: list[pa.Array] = []
         pending_bytes = 0
-        tasks = self._iterate_tasks(sources)
+        tasks = self._iterate_tasks(self._sources)
         for result in map_in_order(
             lambda task: self._convert_batch(task, patients), tasks, options.threads
         ):
             self._add_counts(result)
             if result.batch is not None:
                 pending.append(result.batch)
-                pending_bytes += len(result.batch.content)
-            if pending_bytes >= options.memory_limit_bytes // 8:
-                self.files.append_batches(pending, options.threads)
-                pending, pending_bytes = [], 0
+                pending_bytes += result.batch.nbytes
+            if pending_bytes >= get_buffer_bytes(options):
+                self._write_batches(pending)
+                pending_bytes = 0
             yield result.row_count
-        self.files.append_batches(pending, options.threads)
+        self._write_batches(pending)
         self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
         self.rare_counts = accept_rare_values(self._table_schema, self.problems)
+
+    def _write_batches(self, batches: list[pa.Array]) -> None:
+        """Also empty `batches`."""
+        self.files.append_batches(batches, self._options.threads)
+        batches.clear()
+        pa.default_memory_pool().release_unused()  # Arrow keeps what each thread has freed.
 
     def _add_counts(self, result: _Result) -> None:
         self.row_count += result.row_count
@@ -124,9 +140,10 @@ class TableReader:
     def _iterate_tasks(self, sources: Sequence[Source]) -> Iterator[_Task]:
         options = self._options
         max_reader_count = options.memory_limit_bytes // MEMORY_BYTES_PER_READER
-        # A Parquet file, whose row count is known, already decodes its row groups in parallel.
-        stream_count = sum(source.row_count is None for source in sources)
-        reader_count = max(1, min(stream_count, options.threads, max_reader_count))
+        # One reader of Parquet, whose row count is known, keeps several threads busy.
+        has_streams = any(source.row_count is None for source in sources)
+        thread_count = options.threads // (1 if has_streams else THREADS_PER_PARQUET_READER)
+        reader_count = max(1, min(len(sources), thread_count, max_reader_count))
         for source in sources:
             source.reader_count = reader_count
         get_normalizer = cache(self._create_normalizer)  # Files share the parsed values.
@@ -138,14 +155,13 @@ class TableReader:
     ) -> Iterator[_Task]:
         headers, errors = match_columns(source, get_required_names(self._table_schema))
         try:
-            columns = {it: headers[it.name] for it in self.table.columns if it.name in headers}
+            columns = {it: headers[it.name] for it in self._columns if it.name in headers}
             conventions = infer_conventions(source, columns, self._schema, self._options)
             with self._normalizer_lock:
                 normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
             names = list(dict.fromkeys(headers.values()))
-            for batch in source.read_batches(names) if names else ():
-                if batch.table.num_rows:
-                    yield _Task(source, batch, headers, normalizers)
+            for read_batch in source.defer_batches(names + self._id_fields) if names else ():
+                yield _Task(source, read_batch, headers, normalizers)
         except LoadError as error:
             errors.append(str(error))
         self._source_errors += errors
@@ -160,8 +176,11 @@ class TableReader:
         return ScalarNormalizer(column, conventions, options.invalid == "null", cache_size)
 
     def _convert_batch(self, task: _Task, patients: PatientIndex) -> _Result:
-        result = _Result(task.batch.table.num_rows)
-        columns = self._convert_columns(task, patients, result)
+        batch = task.read_batch()
+        result = _Result(batch.table.num_rows)
+        if not result.row_count:
+            return result
+        columns = self._convert_columns(task, batch, patients, result)
         if columns.keys() >= {"start", "end"}:
             result.problems += self._find_reversed_dates(columns)
         is_valid = np.ones(result.row_count, np.bool_)
@@ -170,9 +189,10 @@ class TableReader:
                 problem.invalid_rows = None  # The rows stay, and the total count decides.
             elif problem.invalid_rows is not None:
                 is_valid[problem.invalid_rows] = False
-        locate_problems(result.problems, task.source, task.batch)
-        if len(columns) <= len(self.table.columns):
+        locate_problems(result.problems, task.source, batch)
+        if len(columns) <= len(self._columns):
             return result
+        columns |= {name: batch.table[name].to_numpy() for name in self._id_fields}
         if not is_valid.all():
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
@@ -181,12 +201,12 @@ class TableReader:
         return result
 
     def _convert_columns(
-        self, task: _Task, patients: PatientIndex, result: _Result
+        self, task: _Task, batch: SourceBatch, patients: PatientIndex, result: _Result
     ) -> dict[str, Array]:
         """Return the ordinals or code ids of each column, and the positions for the key."""
         columns = {}
         for name, header in task.headers.items():
-            array = task.batch.table[header].combine_chunks()
+            array = batch.table[header].combine_chunks()
             try:
                 if name == self._schema.key:
                     columns[name], problems = patients.join_keys(array)

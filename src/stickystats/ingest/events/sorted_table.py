@@ -12,6 +12,7 @@ from stickystats.ingest.events.partitions import (
     pack_records,
 )
 from stickystats.ingest.events.reading import TableReader
+from stickystats.ingest.events.visits import CODE_COLUMN
 from stickystats.query.schema.model import Column
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.build.output import Array
@@ -19,17 +20,30 @@ from stickystats.store.encoding import get_null_ordinal
 
 
 class SortedEventTable:
-    """Implements SortedTable, once each result of `sort_partition` is appended to `files`."""
+    """Implements SortedTable, once each result of `sort_columns` is appended to `files`."""
 
-    def __init__(self, reader: TableReader, partitioning: Partitioning, directory: Path) -> None:
+    def __init__(
+        self,
+        reader: TableReader,
+        visit_reader: TableReader | None,
+        partitioning: Partitioning,
+        directory: Path,
+    ) -> None:
         self.declaration = reader.table
         self.partition_rows = partitioning.partition_rows
         self.vocabularies: dict[str, list[str]] = {}
         self.code_counts: dict[str, dict[str, int]] = {}  # Events per code, before thinning.
         self._unsorted_files = reader.files
         self._ordinals_by_id: dict[str, Array] = {}
-        for name, dictionary in reader.dictionaries.items():
-            self._sort_codes(name, dictionary.ids, reader.code_counts[name].tolist())
+        for name in reader.dictionaries:
+            self.code_counts[name], self._ordinals_by_id[name] = _sort_codes(reader, name)
+            self.vocabularies[name] = list(self.code_counts[name])
+        visit_columns = [
+            it for it in reader.table.columns if it.name in (reader.visit_columns or ())
+        ]
+        if visit_reader and CODE_COLUMN in (reader.visit_columns or ()):
+            self.vocabularies[CODE_COLUMN] = list(_sort_codes(visit_reader, "code")[0])
+        self.visit_null_ordinals = {it.name: self.get_null_ordinal(it) for it in visit_columns}
         fields = [
             (it.name, np.min_scalar_type(self.get_null_ordinal(it)).newbyteorder("<"))
             for it in list_sort_columns(reader.table)
@@ -46,29 +60,39 @@ class SortedEventTable:
         is_code = column.type == "code"
         return len(self.vocabularies[column.name]) if is_code else get_null_ordinal(column)
 
-    def sort_partition(self, index: int) -> Array:
-        """Return the partition's sorted records, and delete its unsorted file."""
-        columns = _unpack_records(self._unsorted_files.read_records(index))
+    def take_unsorted_columns(self, index: int) -> dict[str, Array]:
+        """Return the partition's ordinals, and delete its unsorted file."""
+        records = self._unsorted_files.read_records(index)
         self._unsorted_files.delete_partition(index)
-        for name, ordinals in self._ordinals_by_id.items():
-            columns[name] = ordinals.take(columns[name])
+        ordinals = self._ordinals_by_id
+        return {
+            name: ordinals[name].take(records[name]) if name in ordinals else records[name].copy()
+            for name in records.dtype.names or ()
+        }
+
+    def sort_columns(self, columns: dict[str, Array]) -> Array:
+        """Return sorted records."""
         order = sort_events(self.declaration, columns[POSITION_FIELD], columns)
         return pack_records(columns, order, self.files.dtype)
 
     def read_partition(self, index: int) -> EventPartition:
-        columns = _unpack_records(self.files.read_records(index))
+        records = self.files.read_records(index)
+        columns = {column.name: records[column.name] for column in self.declaration.columns}
         first_position = np.uint32(index * self.partition_rows)
-        return EventPartition(columns.pop(POSITION_FIELD) + first_position, columns)
+        return EventPartition(records[POSITION_FIELD] + first_position, columns)
 
-    def _sort_codes(self, name: str, ids: dict[str, int], counts: list[int]) -> None:
-        """Omit the codes without events: those of dropped events, or of a Parquet dictionary."""
-        counts += [0] * (len(ids) + 1 - len(counts))
-        codes = self.vocabularies[name] = sorted(code for code in ids if counts[ids[code]])
-        self.code_counts[name] = {code: counts[ids[code]] for code in codes}
-        ordinals = np.full(len(counts), len(codes), np.min_scalar_type(len(codes)))
-        ordinals[[ids[code] for code in codes]] = np.arange(len(codes))
-        self._ordinals_by_id[name] = ordinals
+    def delete_partition(self, index: int) -> None:
+        self.files.delete_partition(index)
 
 
-def _unpack_records(records: Array) -> dict[str, Array]:
-    return {name: records[name].copy() for name in records.dtype.names or ()}
+def _sort_codes(reader: TableReader, name: str) -> tuple[dict[str, int], Array]:
+    """Return the event count of each code in ascending order, and the ordinal of each id.
+
+    Omit the codes without events: those of dropped events, or of a Parquet dictionary.
+    """
+    ids, counts = reader.dictionaries[name].ids, reader.code_counts[name].tolist()
+    counts += [0] * (len(ids) + 1 - len(counts))
+    codes = sorted(code for code in ids if counts[ids[code]])
+    ordinals = np.full(len(counts), len(codes), np.min_scalar_type(len(codes)))
+    ordinals[[ids[code] for code in codes]] = np.arange(len(codes))
+    return {code: counts[ids[code]] for code in codes}, ordinals

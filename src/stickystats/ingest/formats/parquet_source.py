@@ -1,4 +1,7 @@
-"""Parquet files as sources."""
+"""Parquet files as sources.
+
+A struct's field is the column `STRUCT.FIELD`, and a duration is the number `COLUMN.seconds`.
+"""
 
 import base64
 import itertools
@@ -17,7 +20,7 @@ from stickystats.ingest.formats.source import (
     get_batch_limits,
     group_batches,
 )
-from stickystats.ingest.values.arrays import convert_to_local_time
+from stickystats.ingest.values.arrays import convert_to_local_time, convert_to_seconds
 from stickystats.ingest.values.spelling import fold_name
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import map_in_order
@@ -25,6 +28,7 @@ from stickystats.store.parallel import map_in_order
 HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 MAX_DICTIONARY_BYTES = 1 << 20
 MAX_INDEX_BYTES = 4
+DURATION_SUFFIX = ".seconds"
 
 
 def _parse_partition_values(path: Path) -> dict[str, str]:
@@ -40,11 +44,12 @@ class ParquetSource(Source):
         self._options = options
         try:
             self._metadata = pq.read_metadata(path)
-            self._schema = self._metadata.schema.to_arrow_schema()
+            stored_fields = list(_flatten_fields(self._metadata.schema.to_arrow_schema()))
             self._time_types = _read_time_types(self._metadata)
         except (pa.ArrowException, OSError) as error:
             raise LoadError(f"{path} is not a readable Parquet file: {error}") from None
-        self.column_names = self._schema.names
+        self._fields_by_name = {self._get_column_name(field): field for field in stored_fields}
+        self.column_names = list(map(self._get_column_name, stored_fields))
         stored_names = set(map(fold_name, self.column_names))
         self._partition_values = {
             name: value
@@ -66,9 +71,17 @@ class ParquetSource(Source):
     def get_column_type(self, column_name: str) -> pa.DataType:
         if column_name in self._partition_values:
             return pa.string()
-        data_type = self._schema.field(self.column_names.index(column_name)).type
-        data_type = self._time_types.get(column_name, data_type)
+        data_type = self._get_written_type(self._fields_by_name[column_name])
+        if pa.types.is_duration(data_type):
+            return convert_to_seconds(pa.array([], data_type)).type
         return pa.timestamp(data_type.unit) if pa.types.is_timestamp(data_type) else data_type
+
+    def _get_written_type(self, field: pa.Field) -> pa.DataType:
+        return self._time_types.get(field.name, field.type)
+
+    def _get_column_name(self, field: pa.Field) -> str:
+        is_duration = pa.types.is_duration(self._get_written_type(field))
+        return f"{field.name}{DURATION_SUFFIX * is_duration}"
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         limits = get_batch_limits(self._options, len(column_names))
@@ -105,7 +118,8 @@ class ParquetSource(Source):
     def _iterate_row_group(
         self, index: int, column_names: list[str], batch_row_count: int
     ) -> Iterator[pa.RecordBatch]:
-        stored_names = [name for name in column_names if name not in self._partition_values]
+        fields = self._fields_by_name
+        stored_names = [fields[name].name for name in column_names if name in fields]
         column_buffer_bytes = self._options.memory_limit_bytes // 16 // max(1, len(stored_names))
         with pq.ParquetFile(
             self.name,
@@ -117,22 +131,35 @@ class ParquetSource(Source):
             coerce_int96_timestamp_unit="us",  # Nanoseconds wrap around after the year 2262.
         ) as file:
             batches = file.iter_batches(batch_row_count, [index], stored_names, use_threads=False)
-            for batch in batches:
+            for batch in map(_flatten_structs, batches):
                 for name, value in self._partition_values.items():
                     if name in column_names:
                         batch = batch.append_column(name, pa.repeat(value, batch.num_rows))
                 yield self._convert_times(batch)
 
     def _convert_times(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        """Drop each timestamp column's time zone, so that its dates are those of that zone."""
+        """Convert each timestamp to the local time of its zone, and each duration to seconds."""
         for index, field in enumerate(batch.schema):
-            data_type = self._time_types.get(field.name, field.type)
+            data_type = self._get_written_type(field)
             if pa.types.is_timestamp(field.type) and getattr(data_type, "tz", None):
                 instants = batch[index].cast(pa.timestamp(field.type.unit, data_type.tz))
                 batch = batch.set_column(index, field.name, convert_to_local_time(instants))
             elif pa.types.is_duration(data_type):
-                batch = batch.set_column(index, field.name, batch[index].cast(data_type))
+                seconds = convert_to_seconds(batch[index].cast(data_type))
+                batch = batch.set_column(index, self._get_column_name(field), seconds)
         return batch
+
+
+def _flatten_fields(fields: Iterable[pa.Field]) -> Iterator[pa.Field]:
+    for field in fields:
+        yield from _flatten_fields(field.flatten()) if pa.types.is_struct(field.type) else [field]
+
+
+def _flatten_structs(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """Replace each struct with its fields, which are null wherever the struct is."""
+    while batch.num_rows and any(map(pa.types.is_struct, batch.schema.types)):
+        (batch,) = pa.table(batch).flatten().to_batches()
+    return batch
 
 
 def _find_plain_paths(metadata: pq.FileMetaData) -> set[str]:
@@ -154,7 +181,7 @@ def _read_time_types(metadata: pq.FileMetaData) -> dict[str, pa.DataType]:
     fields = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(encoded))) if encoded else ()
     return {
         field.name: data_type
-        for field in fields
+        for field in _flatten_fields(fields)
         for data_type in [
             field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         ]

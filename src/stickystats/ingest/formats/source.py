@@ -2,8 +2,9 @@
 
 import abc
 import difflib
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import numpy.typing as npt
@@ -34,10 +35,17 @@ class Source(abc.ABC):
     column_names: list[str]
     row_count: int | None = None  # If known before reading.
     reader_count = 1  # The sources that are read at once, and share the memory for read-ahead.
+    missing_columns: frozenset[str] = frozenset()  # Read as null, because the export lacks them.
+    # The columns that ingest/events/visits.py resolves, or None if the source has no visit ids.
+    visit_columns: frozenset[str] | None = None
 
     @abc.abstractmethod
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         """Raises LoadError if the source is malformed."""
+
+    def defer_batches(self, column_names: list[str]) -> Iterator[Callable[[], SourceBatch]]:
+        """As `read_batches`, but each function does the work that any other thread can do."""
+        return (partial(_return_batch, batch) for batch in self.read_batches(column_names))
 
     def close(self) -> None:  # noqa: B027
         """Release the memory that reading needed. It may be called repeatedly."""
@@ -63,6 +71,10 @@ class Source(abc.ABC):
 
     def locate_records(self, record_indexes: Collection[int]) -> dict[int, str]:
         return {index: f"{self.name}, row {index + 1}" for index in record_indexes}
+
+
+def _return_batch(batch: SourceBatch) -> SourceBatch:
+    return batch
 
 
 @dataclass(frozen=True)
@@ -165,7 +177,8 @@ def match_columns(
         descriptions = [
             repr(name) + "".join(f" (found {other!r})" for other in nearest)
             for name in missing
-            for nearest in [difflib.get_close_matches(name, unused, n=1)]
+            for fields in [[other for other in unused if other.startswith(f"{name}.")]]
+            for nearest in [fields[:1] or difflib.get_close_matches(name, unused, n=1)]
         ]
         errors.append(f"{source.name}: missing columns: {', '.join(descriptions)}")
     return names, errors

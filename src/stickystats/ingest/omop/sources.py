@@ -1,6 +1,7 @@
 """Presents the files of a CDM export as sources with the columns and rules of `atlas.omop`."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -9,11 +10,16 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from stickystats.atlas.omop import CDM_TABLES, PERSON_SOURCES
+from stickystats.ingest.events.visits import (
+    CODE_COLUMN,
+    ID_FIELD,
+    NULL_ID,
+    RANK_COLUMN,
+    VISIT_TABLE,
+)
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names
 from stickystats.ingest.omop.export_files import list_table_files, open_table_file
 from stickystats.ingest.omop.references import (
-    NULL_ID,
-    Ids,
     References,
     parse_nullable_ids,
     require_headers,
@@ -35,7 +41,7 @@ _FIELDS = {
         *((name, table.sources) for name, table in CDM_TABLES.items()),
     ]
 }
-_REFERENCED_TABLES = ("provider", "care_site")  # Without one, references to it are null.
+_REFERENCED_TABLES = ("provider", "care_site")  # An export may lack these.
 _END_INPUTS = ("start", "end", "days_supply")
 
 
@@ -57,6 +63,7 @@ def open_export(
             raise LoadError(
                 f"--omop has no source for {name}.{min(unknown_names)}; see `schema omop`"
             )
+    _check_visit_columns(schemas)
     files = list_table_files(directory, [*schemas, *_REFERENCED_TABLES])
     if PERSON_TABLE not in files:
         raise LoadError(f"{directory} has no table {PERSON_TABLE}")
@@ -67,8 +74,7 @@ def open_export(
         name: [open_table_file(path, ["person_id", f"{name}_id"], options) for path in paths]
         for name, paths in files.items()
     }
-    visit_tables = [name for name in schemas if "visit" in _FIELDS[name]]
-    references = References(sources, [source for name in visit_tables for source in sources[name]])
+    references = References(sources)
     return {
         name: [
             CdmSource(source, table_schema, _FIELDS[name], references, options)
@@ -76,6 +82,25 @@ def open_export(
         ]
         for name, table_schema in schemas.items()
     }
+
+
+def _check_visit_columns(schemas: Mapping[str, Schema]) -> None:
+    """No normalizer validates the columns that are resolved from a visit's id."""
+    columns = {(name, column.name): column for name in schemas for column in schemas[name].columns}
+    visit_codes = columns.get((VISIT_TABLE, "code"))
+    for (name, column_name), column in columns.items():
+        if column_name == RANK_COLUMN and RANK_COLUMN in _FIELDS[name]:
+            requirement = "a nullable integer with min = 0"
+            is_valid = column.type == "integer" and column.minimum == 0
+        elif column_name == CODE_COLUMN and VISIT_TABLE in schemas:
+            requirement = f"a nullable code, and {VISIT_TABLE}.code a code"
+            is_valid = visit_codes is not None and column.type == visit_codes.type == "code"
+        else:
+            continue
+        if not (is_valid and column.nullable):
+            raise LoadError(
+                f"--omop requires that {name}.{column_name} is {requirement}; see `schema omop`"
+            )
 
 
 class CdmSource(Source):
@@ -94,6 +119,17 @@ class CdmSource(Source):
         self._file = file
         self._references = references
         self._fields = {name: fields[name] for name in self.column_names if name in fields}
+        self.missing_columns = frozenset(
+            name for name, field in self._fields.items() if references.lacks_table(field)
+        )
+        self._fields = {
+            name: field for name, field in self._fields.items() if name not in self.missing_columns
+        }
+        if RANK_COLUMN in fields:
+            self.visit_columns = frozenset(self._fields.keys() & {RANK_COLUMN, CODE_COLUMN})
+            self._fields[ID_FIELD] = fields[RANK_COLUMN]
+            for name in self.visit_columns:
+                del self._fields[name]
         own_fields = dict(self._fields)
         for name, field in self._fields.items():
             if "." in field:
@@ -120,11 +156,17 @@ class CdmSource(Source):
         return {column: self._conventions.get(column, Conventions()) for column in headers}
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
+        return (convert_batch() for convert_batch in self.defer_batches(column_names))
+
+    def defer_batches(self, column_names: list[str]) -> Iterator[Callable[[], SourceBatch]]:
         self._file.reader_count = self.reader_count
         for batch in self._file.read_batches(list(dict.fromkeys(self._headers.values()))):
             if batch.table.num_rows:
-                columns = {name: self._convert_column(batch.table, name) for name in column_names}
-                yield SourceBatch(pa.table(columns), batch.record_indexes)
+                yield partial(self._convert_batch, batch, column_names)
+
+    def _convert_batch(self, batch: SourceBatch, column_names: list[str]) -> SourceBatch:
+        columns = {name: self._convert_column(batch.table, name) for name in column_names}
+        return SourceBatch(pa.table(columns), batch.record_indexes)
 
     def _convert_column(self, table: pa.Table, name: str) -> pa.Array:
         if name == "end":
@@ -133,19 +175,18 @@ class CdmSource(Source):
             return pa.nulls(table.num_rows, pa.string())
         if name not in self._id_names:
             return table[self._headers[name]]
-        ids = self._read_ids(table, name)
-        if name == "visit":
-            ids = self._references.rank_visits(ids, self._read_ids(table, "person_id"))
-        elif "." in (field := self._fields[name]):
-            ids = self._references.resolve_field(field, ids, self._read_ids(table, "person_id"))
-        texts = pa.array(ids, mask=ids == NULL_ID).cast(pa.string())
-        return texts.fill_null("0") if name == "code" else texts
-
-    def _read_ids(self, table: pa.Table, name: str) -> Ids:
-        return parse_nullable_ids(table[self._headers[name]], self._file, self._headers[name])
+        ids = parse_nullable_ids(table[self._headers[name]], self._file, self._headers[name])
+        if name == ID_FIELD:
+            return pa.array(ids)
+        if "." in (field := self._fields[name]):
+            ids = self._references.resolve_field(field, ids)
+        values = pa.array(ids, mask=ids == NULL_ID)
+        if name in PERSON_SOURCES:
+            return values.cast(pa.string())
+        return values.fill_null(0) if name == "code" else values
 
     def _compute_ends(self, table: pa.Table) -> pa.Array:
-        """Return ISO dates. An invalid end keeps its text, which the load then reports."""
+        """Return dates. An invalid end keeps its text, which the load then reports."""
         values = dict.fromkeys(_END_INPUTS, pa.nulls(table.num_rows, pa.int64()))
         is_invalid = np.zeros(table.num_rows, np.bool_)
         for name, (column, normalizer) in self._end_inputs.items():
@@ -161,12 +202,8 @@ class CdmSource(Source):
                     )
                 is_invalid[problem.invalid_rows] = True
         default_ends = pc.add(values["start"], values["days_supply"].fill_null(1))
-        ends = (
-            pc.coalesce(values["end"], default_ends)
-            .cast(pa.int32())
-            .cast(pa.date32())
-            .cast(pa.string())
-        )
+        ends = pc.coalesce(values["end"], default_ends).cast(pa.int32()).cast(pa.date32())
         if is_invalid.any():
-            return pc.if_else(is_invalid, table[self._headers["end"]].cast(pa.string()), ends)
+            texts = table[self._headers["end"]].cast(pa.string())
+            return pc.if_else(is_invalid, texts, ends.cast(pa.string()))
         return ends

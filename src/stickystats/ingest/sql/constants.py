@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 
 from stickystats.ingest.problems import quote_value
 from stickystats.ingest.sql.staging import StagedInput
-from stickystats.ingest.sql.tokens import Constant
+from stickystats.ingest.sql.tokens import CASE_FUNCTIONS, Constant
 from stickystats.ingest.values.parsing import fold_category_value
 from stickystats.ingest.values.spelling import has_digit
 from stickystats.query.schema.codes import normalize_code
@@ -43,7 +43,7 @@ def find_constant_errors(
     compared_texts = {
         _get_literal_part(constant)
         for constant in constants
-        if not constant.is_branch and constant.previous_token != "ilike"
+        if not (constant.is_branch or _ignores_case(constant))
     }
     input_categories = set(categories)
     for output in schema.columns:
@@ -55,11 +55,20 @@ def find_constant_errors(
     texts = {constant.text for constant in constants}
     for constant in constants:
         text = _get_literal_part(constant)
+        function = constant.case_function
+        if (
+            function
+            and (expected_text := CASE_FUNCTIONS[function](text)) != text
+            and text in values
+        ):
+            yield (
+                f"line {constant.line_number}: the constant {quote_value(constant.text)} matches "
+                f"no result of {function}; write {quote_value(expected_text)}"
+            )
         if constant.text in values or text in values:
             continue
         match = categories.get(fold_category_value(text.strip())) or _find_code(text, vocabularies)
-        ignores_case = constant.previous_token == "ilike"
-        if match is None or (ignores_case and match[1].lower() == text.lower()):
+        if match is None or (_ignores_case(constant) and match[1].lower() == text.lower()):
             continue
         if text == f"{match[1]}." and match[1] in texts & values:
             continue  # `code = 'I10' OR code LIKE 'I10.%'`, where no code is below I10.
@@ -67,6 +76,13 @@ def find_constant_errors(
             f"line {constant.line_number}: the constant {quote_value(constant.text)} matches no "
             f"value, since {match[0]} spells it {quote_value(match[1])}; use that spelling"
         )
+
+
+def _ignores_case(constant: Constant) -> bool:
+    """Return whether the comparison with `constant` matches a value in any letter case."""
+    if constant.case_function:
+        return CASE_FUNCTIONS[constant.case_function](constant.text) == constant.text
+    return constant.previous_token == "ilike"
 
 
 def _get_literal_part(constant: Constant) -> str:

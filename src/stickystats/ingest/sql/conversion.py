@@ -14,7 +14,12 @@ import pyarrow.compute as pc
 
 from stickystats.ingest.sql.declarations import InputColumn
 from stickystats.ingest.values import keys
-from stickystats.ingest.values.arrays import ColumnTypeError, convert_to_text, encode_dictionary
+from stickystats.ingest.values.arrays import (
+    ColumnTypeError,
+    convert_to_json,
+    convert_to_text,
+    encode_dictionary,
+)
 from stickystats.ingest.values.codes import CodeParser, CodesNormalizer, convert_numeric_codes
 from stickystats.ingest.values.columns import (
     ABSENT,
@@ -128,6 +133,9 @@ def _convert_identifiers(
 
 
 def _convert_texts(column: InputColumn, tokens: NullTokens, array: pa.Array) -> NormalizedColumn:
+    if pa.types.is_nested(array.type):
+        # No query reads an undecided column, so its values must not stop a load.
+        array = convert_to_json(array) if column.undecided_reason is None else pa.nulls(len(array))
     values = pc.utf8_trim_whitespace(convert_to_text(array)).fill_null("")
     null_texts = ["", *tokens.qualified, *tokens.unqualified]
     # A number can be a value of any text column, so such a token must name its column.

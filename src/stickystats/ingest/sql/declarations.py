@@ -25,6 +25,7 @@ _FIELDS_BY_TYPE = {
     "timestamp": ("nullable", "null", "min", "max", "optional"),
     "text": ("nullable", "null", "optional"),
     "ignored": (),
+    "undecided": ("reason", "nullable", "optional"),
 }
 
 
@@ -38,6 +39,7 @@ class InputColumn:
     references: tuple[str, str] | None = None  # The names of a table and of its identifier.
     is_optional: bool = False  # Whether a file may lack the column, which is then null.
     key_pattern: str | None = None  # Of an identifier.
+    undecided_reason: str | None = None  # If set, the type is text, and a query cannot read it.
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,7 @@ class _InputFields(msgspec.Struct):
     references: str | None = None
     pattern: str | None = None
     optional: bool = False
+    reason: str = "its values have several readings"
 
 
 def load_inputs(path: Path) -> dict[str, InputTable]:
@@ -129,6 +132,10 @@ def _parse_input_column(name: str, declaration: Mapping[str, Any]) -> InputColum
     elif fields.type == "timestamp":
         bounds = {"min": MIN_TIMESTAMP, "max": MAX_TIMESTAMP}
         domain = parse_column(name, bounds | domain_fields | {"type": "date"})
+    elif fields.type == "undecided":
+        return InputColumn(
+            name, "text", True, is_optional=fields.optional, undecided_reason=fields.reason
+        )
     if fields.optional and not (fields.nullable or fields.type == "codes"):
         raise ValueError("optional = true requires nullable = true")
     if fields.null and "=" in name:

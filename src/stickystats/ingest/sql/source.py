@@ -18,7 +18,7 @@ from stickystats.ingest.formats.source import Source, SourceBatch, get_batch_lim
 from stickystats.ingest.problems import InvalidSource
 from stickystats.ingest.sql import identifiers, views
 from stickystats.ingest.sql.constants import find_constant_errors
-from stickystats.ingest.sql.declarations import load_inputs
+from stickystats.ingest.sql.declarations import InputColumn, load_inputs
 from stickystats.ingest.sql.inputs import Input, open_declared_input, open_schema_input
 from stickystats.ingest.sql.staging import StagedInput, stage_inputs
 from stickystats.ingest.sql.tokens import load_query, quote_identifier
@@ -164,7 +164,7 @@ class SqlSource(Source):
     def _create_views(self) -> None:
         for staged in self._staged_inputs:
             selections = ", ".join(
-                f"{staged.get_stored_name(column.name)} AS {quote_identifier(column.name)}"
+                f"{self._format_selection(staged, column)} AS {quote_identifier(column.name)}"
                 for column in staged.input.table.columns
             )
             if selections:
@@ -172,6 +172,19 @@ class SqlSource(Source):
                     f"CREATE VIEW {quote_identifier(staged.input.view)} AS "
                     f"SELECT {selections} FROM {staged.scan}"
                 )
+
+    def _format_selection(self, staged: StagedInput, column: InputColumn) -> str:
+        """DuckDB evaluates `error` only if the query uses the column, also through `*`."""
+        if column.undecided_reason is None:
+            return staged.get_stored_name(column.name)
+        message = duckdb.ConstantExpression(self._describe_undecided(staged.input, column))
+        return f"error({message})::VARCHAR"
+
+    def _describe_undecided(self, item: Input, column: InputColumn) -> str:
+        return (
+            f"{item.table.name}.{column.name} is undecided: {column.undecided_reason}; in the "
+            "--inputs file, replace its line with a choice that `schema draft --inputs` lists"
+        )
 
     def _execute_statements(self) -> None:
         statements = self._connection.extract_statements(self._query.sql)
@@ -241,6 +254,13 @@ class SqlSource(Source):
                 message += "\nThe query gets half of --memory-limit; pass a higher one."
             elif _UNKNOWN_NAME.search(message):
                 message += f"\n{self._describe_inputs()}"
+            elif isinstance(error, duckdb.BinderException):  # It precedes any evaluation.
+                message += "".join(
+                    f"\n{self._describe_undecided(item, column)}"
+                    for item in self._inputs
+                    for column in item.table.columns
+                    if column.undecided_reason and column.name.lower() in self._query.names
+                )
             raise LoadError(message) from None
 
     def _describe_declarations(self) -> str:

@@ -22,6 +22,11 @@ _READER_CALL = re.compile(
 # The two tokens before a date part such as 'day', which is no value of a column.
 _DATE_PART_CONTEXT = re.compile(r"date_?(diff|part|sub|trunc)\(", re.IGNORECASE)
 _CONDITIONAL_FUNCTIONS = ("if", "ifnull", "coalesce")
+CASE_FUNCTIONS = {"lower": str.lower, "upper": str.upper}
+# From the bracket that closes a call to the constant, or the last one so far, that it must match.
+_COMPARISON = re.compile(
+    rf"\)\s*(?:=|<>|!=|(?:not\s+)?(?:like|in\s*\((?:\s*(?:{_STRING})\s*,)*))\s*", re.IGNORECASE
+)
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,7 @@ class Constant:
     line_number: int
     previous_token: str  # In lower case.
     is_branch: bool  # Whether it starts a result of CASE or of a conditional function.
+    case_function: str | None  # `lower` or `upper`, if the constant is compared with its result.
 
 
 @dataclass
@@ -59,6 +65,8 @@ def load_query(path: Path) -> Query:
     offset = previous_byte_offset = 0
     line_number = 1
     call_stack = [""]  # The token before each open bracket.
+    case_function: str | None = None  # The last call of `lower` or `upper`.
+    case_call_end = 0
     for byte_offset, token_type in duckdb.tokenize(sql):
         skipped = encoded[previous_byte_offset:byte_offset].decode(errors="ignore")
         offset, previous_byte_offset = offset + len(skipped), byte_offset
@@ -81,11 +89,15 @@ def load_query(path: Path) -> Query:
             is_branch = previous_token in ("then", "else") or (
                 previous_token == "," and call_stack[-1] in _CONDITIONAL_FUNCTIONS
             )
-            query.constants.append(Constant(text, line_number, previous_token, is_branch))
+            is_compared = bool(_COMPARISON.fullmatch(sql, case_call_end, offset))
+            function = case_function if is_compared else None
+            query.constants.append(Constant(text, line_number, previous_token, is_branch, function))
         if token[0] in ("(", "[", "{"):
             call_stack.append(context[1].lower())
         elif token[0] in (")", "]", "}") and len(call_stack) > 1:
-            call_stack.pop()
+            name = call_stack.pop()
+            if name in CASE_FUNCTIONS:
+                case_function, case_call_end = name, offset
         context = [context[1], token[0]]
     query.sql += sql[copied_length:]
     return query

@@ -3,6 +3,7 @@
 import datetime
 import zoneinfo
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
@@ -44,13 +45,29 @@ def convert_to_text(array: pa.Array) -> pa.Array:
     """Cast to the text that a CSV export would hold: a float becomes its shortest spelling."""
     if pa.types.is_duration(array.type) or pa.types.is_interval(array.type):
         raise ColumnTypeError(
-            "a duration is not a number until its unit is chosen; convert it with --sql, as in "
-            "epoch(COLUMN) / 86400 for days"
+            "a duration is not a number until its unit is chosen; export it as a number, such "
+            "as a count of days"
         )
     try:
         return replace_nan(array).cast(pa.string())
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         raise ColumnTypeError(f"cannot read values of type {array.type}: {error}") from None
+
+
+def convert_to_json(array: pa.Array) -> pa.Array:
+    """Return each map or list of `array` as JSON text."""
+    encode_value = msgspec.json.Encoder(decimal_format="number").encode
+    try:
+        values = array.to_pylist(maps_as_pydicts="strict")
+        return pa.array([None if it is None else encode_value(it) for it in values], pa.string())
+    except (KeyError, TypeError, ValueError, OverflowError) as error:
+        raise ColumnTypeError(f"cannot read values of type {array.type} as JSON: {error}") from None
+
+
+def convert_to_seconds(durations: pa.Array) -> pa.Array:
+    """Return `durations` as exact decimals."""
+    scale = len(str(_TICKS_PER_SECOND[durations.type.unit])) - 1
+    return durations.cast(pa.int64()).cast(pa.decimal128(19)).view(pa.decimal128(19, scale))
 
 
 def convert_to_local_time(array: pa.Array) -> pa.Array:
@@ -81,6 +98,23 @@ def format_decimals(array: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, r"(\.\d*[1-9])0+$|\.0+$", r"\1")
 
 
+def format_exact_integers(array: pa.Array) -> pa.Array:
+    """Return floats as text, with no exponent for an exact integer. Other arrays are unchanged."""
+    if not pa.types.is_floating(array.type):
+        return array
+    floats = array.cast(pa.float64())
+    is_exact = pc.and_(
+        pc.equal(pc.floor(floats), floats),
+        pc.less(pc.abs(floats), float(_get_exact_integer_limit(array.type))),
+    )
+    integers = pc.if_else(is_exact, floats, None).cast(pa.int64())
+    return pc.coalesce(integers.cast(pa.string()), convert_to_text(array))
+
+
+def _get_exact_integer_limit(float_type: pa.DataType) -> int:
+    return 1 << (np.finfo(f"float{float_type.bit_width}").nmant + 1)
+
+
 def convert_float_identifiers(array: pa.Array) -> pa.Array:
     """Cast floating-point keys or codes to integers. A fraction has lost its spelling."""
     if not pa.types.is_floating(array.type):
@@ -97,7 +131,7 @@ def convert_float_identifiers(array: pa.Array) -> pa.Array:
 def check_float_precision(array: pa.Array) -> None:
     """Raise ColumnTypeError if floating-point codes are so large that they may be rounded."""
     if pa.types.is_floating(array.type):
-        limit = 2 ** (np.finfo(f"float{array.type.bit_width}").nmant + 1)
+        limit = _get_exact_integer_limit(array.type)
         if (pc.max(pc.abs(array.cast(pa.float64()))).as_py() or 0) >= limit:
             raise ColumnTypeError(
                 f"a {array.type.bit_width}-bit floating-point code of {limit:,} or more may have "

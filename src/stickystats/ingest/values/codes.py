@@ -192,10 +192,11 @@ class CodeNormalizer:
         self._cache = ParseCache(self._parse_id, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
-        texts, indexes = encode_dictionary(convert_numeric_codes(self._column, array))
-        ids = self._cache.parse_texts(texts).astype(np.int32).take(indexes)
-        rows = np.flatnonzero(ids < self._lowest_result)
-        problems = collect_problems(self._column, self._parse_id, texts, indexes[rows], rows)
+        array = convert_numeric_codes(self._column, array)
+        ids, problems = self._cache.parse_array(array).astype(np.int32), []
+        if len(rows := np.flatnonzero(ids < self._lowest_result)):
+            texts, indexes = encode_dictionary(array)
+            problems = collect_problems(self._column, self._parse_id, texts, indexes[rows], rows)
         null_count = int(np.count_nonzero(ids < 0))
         invalid_count = int(np.count_nonzero(ids == INVALID))
         result = pa.array(np.maximum(ids, 0))

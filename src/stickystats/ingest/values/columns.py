@@ -25,6 +25,7 @@ from stickystats.ingest.values.arrays import (
     convert_to_text,
     encode_dictionary,
     format_decimals,
+    format_exact_integers,
     is_numeric_type,
     is_text_type,
 )
@@ -69,11 +70,42 @@ class ParseCache(dict[str, Parsed | int], Generic[Parsed]):
         self._max_size = max_size
         self._parse_text = parse_text
         self._lock = threading.Lock()
+        # By type, the sorted integers or days that were parsed, and the result of each.
+        self._integer_results: dict[pa.DataType, tuple[Int64Array, Int64Array]] = {}
 
-    def parse_texts(self: "ParseCache[int]", texts: list[str]) -> Int64Array:
+    def parse_array(self: "ParseCache[int]", array: pa.Array) -> Int64Array:
+        """Parse the text of each value. Known integers and dates need no Python, so no GIL."""
+        if not (pa.types.is_signed_integer(array.type) or array.type == pa.date32()):
+            return self._parse_values(array)
+        encoded = pc.dictionary_encode(array)
+        values = encoded.dictionary
+        keys = values.view(f"int{array.type.bit_width}").to_numpy().astype(np.int64)
+        results = np.append(self._look_up_integers(values, keys), self[""])
+        return results.take(np.asarray(encoded.indices.fill_null(len(keys))))
+
+    def _look_up_integers(
+        self: "ParseCache[int]", values: pa.Array, keys: Int64Array
+    ) -> Int64Array:
+        known_keys, known_results = self._integer_results.get(values.type, (keys[:0], keys[:0]))
+        indexes = known_keys.searchsorted(keys)
+        results = np.append(known_results, 0).take(indexes)
+        is_known = (np.append(known_keys, 0).take(indexes) == keys) & (indexes < len(known_keys))
+        if len(rows := np.flatnonzero(~is_known)):
+            rows = rows.take(keys.take(rows).argsort())
+            results[rows] = self._parse_values(values.take(rows))
+            if len(known_keys) < self._max_size:  # A concurrent update only causes a later miss.
+                self._integer_results[values.type] = (
+                    np.insert(known_keys, indexes[rows], keys[rows]),
+                    np.insert(known_results, indexes[rows], results[rows]),
+                )
+        return results
+
+    def _parse_values(self: "ParseCache[int]", array: pa.Array) -> Int64Array:
+        texts, indexes = encode_dictionary(format_dates(array))
         # Without the lock, threads parse the same new texts, and contend for the GIL.
         with self._lock:
-            return np.fromiter(map(self.__getitem__, texts), np.int64, len(texts))
+            results = np.fromiter(map(self.__getitem__, texts), np.int64, len(texts))
+        return results.take(indexes)
 
     def __missing__(self, text: str) -> Parsed | int:
         result: Parsed | int
@@ -159,8 +191,8 @@ class ScalarNormalizer:
         self._cache = ParseCache(self._parse_ordinal, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
-        is_date = self._column.type == "date"
-        return self._normalize_values(self._split_times(array)[0] if is_date else array)
+        may_have_times = self._column.type == "date" and array.type != pa.date32()
+        return self._normalize_values(self._split_times(array)[0] if may_have_times else array)
 
     def _split_times(self, array: pa.Array) -> tuple[pa.Array, Int64Array]:
         """Return each row's date, and its time of day in microseconds."""
@@ -188,7 +220,8 @@ class ScalarNormalizer:
         problems = []
         error_rows = np.flatnonzero(ordinals < self._lowest_result)
         if len(error_rows):
-            texts, indexes = encode_dictionary(array.take(error_rows))
+            values = format_dates(self._format_values(array.take(error_rows)))
+            texts, indexes = encode_dictionary(values)
             problems = collect_problems(column, self._parse_ordinal, texts, indexes, error_rows)
             if column.rare_value is not None and self._lowest_result != INVALID:
                 # Whether these values are rare is known only after the last batch.
@@ -236,8 +269,10 @@ class ScalarNormalizer:
         return ordinals
 
     def _parse_distinct_values(self, array: pa.Array) -> Int64Array:
-        texts, indexes = encode_dictionary(array)
-        return self._cache.parse_texts(texts).take(indexes)
+        return self._cache.parse_array(self._format_values(array))
+
+    def _format_values(self, array: pa.Array) -> pa.Array:
+        return format_exact_integers(array) if self._column.type == "integer" else array
 
     def _parse_ordinal(self, text: str) -> int | None:
         units = self._parser.parse_units(text)

@@ -17,8 +17,13 @@ from stickystats.query.schema.units import EPOCH, format_units
 from stickystats.store.options import DateOrder, DecimalSeparator
 
 MAX_SCALAR_LENGTH = 400
+MAX_EXACT_FLOAT = 2**53  # From here on, a 64-bit float stands for several integers.
 OUT_OF_RANGE = "is outside the declared range"
 UNDECLARED_VALUE = "is not a declared value"
+
+# R writes an exact integer with an exponent if that is shorter, which starts at 100,000. C's %g
+# keeps 6 digits, so from 1,000,000 on it writes the same text for a rounded one.
+_EXACT_EXPONENT = re.compile(r"-?[1-9]e\+05")
 
 
 class Conventions(msgspec.Struct, frozen=True):
@@ -104,6 +109,8 @@ class ValueParser:
                 for bound in (column.minimum, column.maximum)
             )
             raise InvalidValue(f"{OUT_OF_RANGE} {low} to {high}")
+        if column.type == "integer":
+            _check_exponent(text, conventions)
         return units
 
     def _find_declared_values(self, text: str) -> list[str]:
@@ -159,6 +166,19 @@ def read_integer(text: str, conventions: Conventions) -> int:
     if denominator != 1:
         raise InvalidValue("is not an integer")
     return numerator
+
+
+def _check_exponent(text: str, conventions: Conventions) -> None:
+    """Raise AmbiguousValue if the integer `text` has an exponent, and may have been rounded."""
+    if "e" not in text.lower() or _EXACT_EXPONENT.fullmatch(text):
+        return
+    number = read_number(text, conventions)
+    if int(number.as_tuple().exponent) > 0 or abs(number) >= MAX_EXACT_FLOAT:
+        raise AmbiguousValue(
+            "is in exponent notation, and may have lost digits",
+            "; export integers with every digit (in R, options(scipen = 99)), or declare a "
+            "measurement as a decimal",
+        )
 
 
 def read_date(text: str, conventions: Conventions) -> list[int]:

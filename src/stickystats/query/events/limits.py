@@ -16,4 +16,4 @@ MAX_CODE_SETS = 1000
 MAX_CODE_SET_DEPTH = 4
 MAX_VISITED_CODES = 2_000_000  # In all expansions, before exclusion.
 MAX_GRAPH_STEPS = 1_000_000  # See graph.py.
-MAX_EVENT_WORK = 500_000_000  # Per patient. See work.py.
+MAX_EVENT_WORK = 2_500_000_000  # Per patient. See work.py.

@@ -1,85 +1,163 @@
 """The most time that one patient can add to an evaluation, from the request and the schema alone.
 
-A unit takes up to 2 ns in the kernels of store/events, which `python -m benchmarks.event_scan`
-compares with measurements. An event has one table and one index code, so it costs the sum of the
-scans that include it. The costliest patient has `max_events` of the costliest event.
+A unit is 1 ns in the kernels of store/events, which `python -m benchmarks.event_scan patient`
+compares with measurements. An event has one table and one code per index, so it costs the sum of
+the scans that include it. The costliest patient has `max_events` of the costliest event.
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
-from itertools import accumulate
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from stickystats.query.errors import TooLarge
 from stickystats.query.events.limits import MAX_EVENT_WORK
 from stickystats.query.events.nodes import Node
-from stickystats.query.events.planning.planner import plan_program
-from stickystats.query.events.planning.vectors import (
+from stickystats.query.events.planning.domains import (
+    PATIENT_BITS,
     PATIENTS,
+    SEGMENT_LENGTH,
     CodeBounds,
     Domain,
-    Vector,
-    allocate_registers,
+    get_max_weight,
 )
+from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.schema.model import Schema
 
-_VECTORIZED_WORK = (0.35, 0.0)
-# Per element of the result, and per element of the last operand.
+_SET_ITEMS = 512  # See search_rectangles.
+_MAX_SHUFFLED_BITS = 24  # A wider column is unpacked without vector instructions.
+_CACHED_COUNT = 2**17  # Longer vectors leave the L2 cache.
+_UNCACHED_FACTOR = 1.6
+_CACHED_STEP_COUNT, _RELOAD_WORK = 64, 1.0  # After more steps, a vector is read from memory.
+# Longer vectors exceed the memory that a scan touches in advance. This also limits their length.
+_MAX_RESERVED_COUNT, _PAGE_FAULT_WORK = 2**21, 60.0
+_CACHED_SCAN_COUNT, _SEGMENT_RELOAD_WORK = 32, 8.0  # All scans are selected before any runs.
+# A patient's own codes add cache misses to each search of the dictionary, per bound of the set and
+# at most per event.
+_BOUND_WORK, _DICTIONARY_CODE_WORK = 90.0, 4.5
+_BATCH_COUNT = 1.5
+_MAX_SCALING_BYTES = 80 << 20  # As in machine.c.
+_MAX_SCRATCH_BYTES, _SEGMENT_BYTES = 80, 16  # Per element.
+_SCAN_WORK = 1000.0  # Selecting no segment in one more batch.
+_STEP_WORK = 100.0  # Starting a kernel in one more batch.
+_ROW_CODE_WORK = 62.0  # Per code of a `codes` column, and set.
+_SEARCH_STEP_WORK = 0.9  # Per element.
+# Per segment. The first is selecting it, and a segment of its own run also misses the caches.
+_SELECTION_WORK, _SUPPORT_WORK, _RUN_WORK, _RUN_COLUMN_WORK = 3.0, 1.0, 45.0, 8.0
+
+
+class _KernelWork(NamedTuple):
+    """The first two are per element, with 32-bit vectors."""
+
+    result: float = 0
+    last_operand: float = 0
+    segment: float = 0
+    wide_factor: float = 2.0  # With 64-bit vectors.
+
+
+_VECTORIZED_WORK = _KernelWork(0.2)
 _KERNEL_WORKS = {
-    "read_column": (1.0, 0.0),
-    "gather_values": (0.9, 0.0),
-    "map_values": (0.9, 0.0),
-    "extract_years": (1.0, 0.0),
-    "divide_values": (12.0, 0.0),
-    "reduce_sum": (0.0, 0.8),
-    "reduce_extreme": (0.0, 2.5),
-    "sort_digit": (3.0, 0.0),
-    "invert_order": (1.0, 0.0),
-    "find_segments": (0.0, 0.8),
-    "merge_eras": (4.0, 0.0),
-    # A long search needs many periods, which leave fewer events to search for.
-    "find_periods": (20.0, 20.0),
-    "narrow_ranges": (100.0, 0.0),
-    "reduce_ranges": (45.0, 10.0),
-    "sum_rectangles": (130.0, 40.0),
-    "search_rectangles": (12.0, 1.2),  # Per _SET_ITEMS elements of the last operand.
+    "read_column": _KernelWork(0.1, segment=4, wide_factor=4),
+    "test_column": _KernelWork(0.1, segment=13, wide_factor=1),
+    "read_codes": _KernelWork(0.1, segment=2),
+    "repeat_values": _KernelWork(0.1, segment=2),
+    "count_segments": _KernelWork(0.15, 0.05, segment=4),
+    "reduce_segments": _KernelWork(0.3, 0.05, segment=5),
+    "reduce_starts": _KernelWork(0.3, segment=5, wide_factor=1),
+    "read_planes": _KernelWork(3),
+    "write_planes": _KernelWork(3),
+    "concatenate_vectors": _KernelWork(0.3),
+    "gather_values": _KernelWork(1.0),
+    "map_values": _KernelWork(0.8),
+    "extract_years": _KernelWork(0.7, wide_factor=8),
+    "multiply_values": _KernelWork(0.2, wide_factor=4),
+    "divide_values": _KernelWork(20, wide_factor=1.2),
+    "scatter_values": _KernelWork(0.1, 1.0),
+    "reduce_sum": _KernelWork(0.1, 2.8, wide_factor=1.2),
+    "reduce_extreme": _KernelWork(0.2, 3.5, wide_factor=1.2),
+    "accumulate_values": _KernelWork(0.4),
+    "find_group_maxima": _KernelWork(2.5, wide_factor=1.2),
+    "sort_keys": _KernelWork(11, wide_factor=1.2),
+    "sort_indexes": _KernelWork(13, wide_factor=1.2),
+    "rank_keys": _KernelWork(0.9, 0.9),
+    "mark_distinct": _KernelWork(9, wide_factor=1.2),
+    "merge_eras": _KernelWork(6, wide_factor=1.2),
+    "reduce_ranges": _KernelWork(60, 5, wide_factor=1.3),
+    "sum_rectangles": _KernelWork(150, 55, wide_factor=1.3),
+    "search_rectangles": _KernelWork(40, 0.1, wide_factor=1.2),  # Per _SET_ITEMS inner events.
 }
-_SET_ITEMS = 512
-_SEARCH_STEP_WORK = 1.0
-_REGISTER_WORK = 2.5  # The page faults of a longer register.
-_RUN_WORK = 20.0  # Per code that no other patient of the block has, and scan.
-_RUN_COLUMN_WORK = 4.0
-_ROW_CODE_WORK = 31.0  # Per code of a `codes` column, and set.
-_WORD_PATIENTS = 64  # Vectors of patients grow by this many elements at a time.
-_STEP_WORK = 50.0  # Starting a kernel in one more batch.
 
 
 def get_patient_work(program: list[Vector], schema: Schema) -> float:
-    weights = defaultdict[Domain, float](float)
-    for vector in program:
-        result_work, operand_work = _get_kernel_works(vector, schema)
-        weights[vector.domain] += result_work
-        if operand_work:
-            weights[vector.operands[-1].domain] += operand_work
-    for domain in allocate_registers(program)[1]:
-        weights[domain] += _REGISTER_WORK
-    for domain in reversed(list(weights)):  # A union follows its parts.
+    event_works, segment_works = (
+        defaultdict[Domain, float](float),
+        defaultdict[Domain, float](float),
+    )
+    is_wide, run_works, fixed_work = (
+        any(vector.is_wide for vector in program),
+        dict[Domain, float](),
+        0.0,
+    )
+    positions: dict[Vector, int] = {}  # Of the last step that read or wrote each one.
+    for position, vector in enumerate(program):
+        for operand in vector.operands:
+            if position - positions[operand] > _CACHED_STEP_COUNT and operand.constant is None:
+                event_works[operand.domain] += _RELOAD_WORK * (1 + is_wide)
+            positions[operand] = position
+        positions[vector] = position
+        work, last_domain = _get_kernel_work(vector), (vector, *vector.operands)[-1].domain
+        factor = work.wide_factor if is_wide else 1
+        event_works[vector.domain] += factor * work.result
+        event_works[last_domain] += factor * work.last_operand
+        if work.segment:
+            scan = vector.domain if vector.domain.table else last_domain
+            segment_works[scan] += factor * work.segment
+            run_works[scan] = run_works.get(scan, _RUN_WORK) + _RUN_COLUMN_WORK * bool(
+                vector.reference
+            )
+        if vector.reference and vector.reference.kind == "code_ids":
+            fixed_work += _get_search_work(vector.reference.bounds, schema)
+        if vector.reference and vector.reference.kind == "patient_codes":
+            fixed_work += schema.max_row_codes * _ROW_CODE_WORK
+    domains = list_domains(program)
+    for domain in domains:
+        event_works[domain] *= _UNCACHED_FACTOR if domain.max_count > _CACHED_COUNT else 1
+        event_works[domain] += _PAGE_FAULT_WORK * (domain.max_count > _MAX_RESERVED_COUNT)
+    for domain in reversed(domains):
         for part in domain.parts:
-            weights[part] += weights[domain]
-    fixed_work = weights[PATIENTS] * _WORD_PATIENTS + len(program) * _STEP_WORK
-    kinds = Counter([vector.reference.kind for vector in program if vector.reference])
-    fixed_work += kinds["patient_codes"] * schema.max_row_codes * _ROW_CODE_WORK
-    read_counts = Counter([item.domain for item in program if item.kernel.startswith("read_co")])
-    for domain, read_count in read_counts.items():
-        run_work = _RUN_WORK + read_count * _RUN_COLUMN_WORK
-        code_count = (
-            1 if domain.table == schema.observation_periods else _count_codes(domain.bounds)
-        )
-        if code_count is None or code_count > schema.max_events:
-            weights[domain] += run_work
-        else:
-            fixed_work += code_count * run_work
-    return fixed_work + _get_max_weight(weights) * schema.max_events
+            event_works[part] += event_works[domain]
+        for other in domain.support:
+            segment_works[other] += _SUPPORT_WORK
+        if domain.table:
+            segment_work = _SELECTION_WORK + segment_works[domain]
+            segment_work += _SEGMENT_RELOAD_WORK * (len(domains) > _CACHED_SCAN_COUNT)
+            run_work = segment_work + run_works.get(domain, _RUN_WORK)
+            fixed_work += _SCAN_WORK + 2 * _get_search_work(domain.bounds or (), schema)
+            if (short_count := domain.count_short_segments()) is None:
+                event_works[domain] += run_work  # Each event can be a segment.
+            else:
+                event_works[domain] += segment_work / SEGMENT_LENGTH
+                fixed_work += short_count * run_work
+    # The patient can cause one more block or batch, whose vectors have all patients of a block.
+    patient_work = event_works[PATIENTS] * (
+        _UNCACHED_FACTOR if len(program) > _CACHED_STEP_COUNT else 1
+    )
+    batch_work = patient_work * (1 << PATIENT_BITS) + len(program) * _STEP_WORK
+    fixed_work += count_added_batches(program, domains, is_wide) * batch_work
+    return fixed_work + get_max_weight(event_works) * schema.max_events
+
+
+def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: bool) -> float:
+    """Return a bound on the mean number of batches that one patient adds.
+
+    A block is halved until it fits the patient's size plus a random limit. That limit grows with
+    the patient's size only up to _MAX_SCALING_BYTES. Each doubling beyond it can add one halving.
+    """
+    counts = [domain.max_count for domain in domains]
+    size_bytes = _MAX_SCRATCH_BYTES * max(counts) + _SEGMENT_BYTES * sum(counts)
+    size_bytes += (8 if is_wide else 4) * sum([vector.domain.max_count for vector in program])
+    return _BATCH_COUNT + math.log2(max(1, size_bytes / _MAX_SCALING_BYTES))
 
 
 def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
@@ -93,45 +171,21 @@ def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
     return work
 
 
-def _get_kernel_works(vector: Vector, schema: Schema) -> tuple[float, float]:
-    result_work, operand_work = _KERNEL_WORKS.get(vector.kernel, _VECTORIZED_WORK)
+def _get_search_work(bounds: CodeBounds, schema: Schema) -> float:
+    return min(len(bounds) * _BOUND_WORK, schema.max_events * _DICTIONARY_CODE_WORK)
+
+
+def _get_kernel_work(vector: Vector) -> _KernelWork:
+    work = _KERNEL_WORKS.get(vector.kernel, _VECTORIZED_WORK)
     if vector.kernel == "test_bounds" and (reference := vector.reference):
-        step_count = len(reference.bounds or reference.values).bit_length() + 1
-        return step_count * _SEARCH_STEP_WORK, 0
+        return _KernelWork(
+            (len(reference.bounds or reference.values).bit_length() + 1) * _SEARCH_STEP_WORK
+        )
     if vector.kernel == "search_rectangles":
-        length = _get_max_weight(_count_scans(vector.operands[-1].domain)) * schema.max_events
-        set_count = length // _SET_ITEMS + 1
-        return result_work * set_count, operand_work * set_count
-    return result_work, operand_work
-
-
-def _count_scans(domain: Domain) -> Mapping[Domain, float]:
-    """Return how often each scan occurs in a concatenation."""
-    totals, level = Counter[Domain](), Counter([domain])
-    while level:
-        totals += level
-        parents, level = level, Counter()
-        for parent, count in parents.items():
-            for part in parent.parts:
-                level[part] += count
-    return totals
-
-
-def _count_codes(bounds: CodeBounds | None) -> int | None:
-    """Return the number of codes in a set, or None if it has a prefix."""
-    if bounds is None or b"\0".join([*bounds[::2], b""]) != b"".join(bounds[1::2]):
-        return None
-    return len(bounds) // 2
-
-
-def _get_max_weight(weights: Mapping[Domain, float]) -> float:
-    """Return the greatest total weight of the scans that have one event in common."""
-    changes = defaultdict[str, defaultdict[bytes, float]](lambda: defaultdict(float))
-    for domain, weight in weights.items():
-        if domain.table:
-            table_changes = changes[domain.table]
-            for bound in (b"",) if domain.bounds is None else domain.bounds:
-                table_changes[bound] += weight
-                weight = -weight
-    totals = [accumulate(map(item.__getitem__, sorted(item))) for item in changes.values()]
-    return max([max(total, default=0) for total in totals], default=0)
+        set_count = vector.operands[-1].domain.max_count // _SET_ITEMS + 1
+        return work._replace(
+            result=work.result * set_count, last_operand=15 + work.last_operand * set_count
+        )
+    if vector.kernel == "read_column" and vector.high - vector.low >= 1 << _MAX_SHUFFLED_BITS:
+        return _KERNEL_WORKS["test_column"]
+    return work

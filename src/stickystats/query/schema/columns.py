@@ -86,7 +86,7 @@ def matches_pattern(column: Column, code: str) -> bool:
     return column.pattern is None or column._match_pattern(code.encode()) is not None
 
 
-class _ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+class ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     type: str
     scale: int | None = None
     min: Any = None
@@ -136,7 +136,7 @@ def check_column_extension(
         if not (column.is_normalized_by_system or new_columns[column.name].is_normalized_by_system):
             new_fields.system, new_fields.normalize = old_fields.system, old_fields.normalize
         new_fields.domain = column.domain  # It only validates requests.
-        for field in _ColumnFields.__struct_fields__:
+        for field in ColumnFields.__struct_fields__:
             if getattr(old_fields, field) != getattr(new_fields, field):
                 raise InvalidSchema(
                     f"column {column.name!r}: {field} cannot change; a new schema version may "
@@ -147,7 +147,7 @@ def check_column_extension(
 
 def build_column(name: str, declaration: object) -> Column:
     """As `parse_column`, but without compiling the pattern."""
-    fields = msgspec.convert(declaration, _ColumnFields)
+    fields = msgspec.convert(declaration, ColumnFields)
     _check_field_presence(fields)
     column_type: Any = fields.type
     nullable = bool(fields.nullable)
@@ -182,7 +182,7 @@ def build_column(name: str, declaration: object) -> Column:
     )
 
 
-def _build_code_column(name: str, column_type: ColumnType, fields: _ColumnFields) -> Column:
+def _build_code_column(name: str, column_type: ColumnType, fields: ColumnFields) -> Column:
     ignored = fields.ignore_characters or ""
     if "*" in ignored or "|" in ignored or len(ignored) > 32:
         raise ValueError("ignore_characters must be at most 32 characters, without * and |")
@@ -206,7 +206,7 @@ def _build_code_column(name: str, column_type: ColumnType, fields: _ColumnFields
     )
 
 
-def _check_field_presence(fields: _ColumnFields) -> None:
+def _check_field_presence(fields: ColumnFields) -> None:
     required = _REQUIRED_FIELDS.get(fields.type)
     if required is None:
         suggestion = suggest_name(fields.type, _REQUIRED_FIELDS)
@@ -237,8 +237,8 @@ def _read_category_values(declared_values: list[str]) -> tuple[str, ...]:
     return tuple(values)
 
 
-def _get_column_fields(column: Column) -> _ColumnFields:
-    fields = _ColumnFields(
+def _get_column_fields(column: Column) -> ColumnFields:
+    fields = ColumnFields(
         column.type,
         scale=column.scale if column.type == "decimal" else None,
         values=list(column.values) or None,

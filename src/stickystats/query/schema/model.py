@@ -66,6 +66,10 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
     def _columns_by_name(self) -> dict[str, Column]:
         return {column.name.lower(): column for column in self.columns}
 
+    @cached_property
+    def _tables_by_name(self) -> dict[str, EventTable]:
+        return {table.name.lower(): table for table in self.tables}
+
     def has_column(self, name: str) -> bool:
         return name.lower() in self._columns_by_name
 
@@ -85,7 +89,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
 
     def find_table(self, name: str) -> EventTable | None:
         """Look up an event table, ignoring case."""
-        return next((table for table in self.tables if table.name.lower() == name.lower()), None)
+        return self._tables_by_name.get(name.lower())
 
     def select_table(self, table: EventTable) -> "Schema":
         """Return the schema of a source of `table`: the key and the table's columns."""
@@ -101,7 +105,7 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         }
 
 
-class _SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
+class SchemaFields(msgspec.Struct, forbid_unknown_fields=True):
     dataset: str
     key: str
     columns: dict[str, Any]
@@ -188,7 +192,7 @@ def _read_schema(decode: Callable[[], Any], *, is_encoded: bool) -> Schema:
                 f"format is {quote_input(document['format'])}, and this version of stickystats "
                 f"reads format {SCHEMA_FORMAT}"
             )
-        return _build_schema(msgspec.convert(document, _SchemaFields), is_encoded)
+        return _build_schema(msgspec.convert(document, SchemaFields), is_encoded)
     except (ValueError, ArithmeticError, RecursionError, msgspec.MsgspecError) as error:
         raise InvalidSchema(f"invalid schema: {error}") from None
 
@@ -200,7 +204,7 @@ def _fold_encoded_name(name: str) -> str:
     return name if any(ucd_3_2_0.category(item) == "Cn" for item in name) else name.lower()
 
 
-def _build_schema(fields: _SchemaFields, is_encoded: bool) -> Schema:
+def _build_schema(fields: SchemaFields, is_encoded: bool) -> Schema:
     if not _DATASET_NAME.fullmatch(fields.dataset):
         raise ValueError(
             f"dataset {quote_input(fields.dataset)} must match {_DATASET_NAME.pattern}"

@@ -1,4 +1,4 @@
-"""The cost of a definition that another organisation sent."""
+"""The cost of an encoded definition."""
 
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.query.errors import InvalidRequest
@@ -11,3 +11,9 @@ def get_definition_cost(definition: bytes, unit: Unit) -> str:
     if cost is None:
         raise InvalidRequest("a budget in epsilon does not accept rho")
     return format_amount(cost)
+
+
+def split_cost(definition: bytes) -> tuple[bytes, str]:
+    """Return the fields of a valid definition that precede its cost, and the cost as "rho=0.1"."""
+    head, _, cost_field = definition.rpartition(b',"version":')[0].rpartition(b",")
+    return head, cost_field.replace(b'"', b"").replace(b":", b"=").decode()

@@ -1,7 +1,7 @@
 """The addresses that a replica dials, and how a moved coordinator replica's become known.
 
-After `cluster replace`, a coordinator replica announces its addresses to its peers. While it is
-connected, they pass them on to sites and clients. The replacement revokes its old certificate, so
+After `cluster replace` or `grow`, a coordinator replica announces its addresses. While it is
+connected, peers pass them on to sites and clients. A replacement revokes its old certificate, so
 two announcements for one name never compete, and none needs a version.
 
 A replica that never moved announces nothing: a site or client may be configured to reach it through
@@ -24,6 +24,8 @@ MOVES_FRAME_PREFIX = b"\xc1moves 1\n"
 LEARNED_ADDRESSES_NAME = "moved-coordinators.json"
 # An address comes from another organisation, and is written into a proxy's CONNECT request.
 _ADDRESS_PATTERN = re.compile(r"[\w.:\[\]-]{1,300}")
+# The names that `cluster grow` assigns. They bound the connections that a coordinator can cause.
+_ADDED_NAME_PATTERN = re.compile(r"coordinator-r[2-9]")
 
 logger = logging.getLogger(__name__)
 
@@ -47,12 +49,16 @@ def read_learned_addresses(config: NodeConfig) -> dict[str, str]:
 
 
 def _select_addresses(config: NodeConfig, addresses: Mapping[str, str]) -> dict[str, str]:
-    """Return those of the configured coordinator replicas. Raises ValueError for an invalid one."""
+    """Return those of coordinator replicas, at a site. Raises ValueError for an invalid one."""
     for address in addresses.values():
         if not _ADDRESS_PATTERN.fullmatch(address):
             raise ValueError("an address has an invalid character or length")
         parse_address(address)
-    return {name: address for name, address in addresses.items() if name in config.coordinators}
+    return {
+        name: address
+        for name, address in addresses.items()
+        if name in config.coordinators or _ADDED_NAME_PATTERN.fullmatch(name)
+    }
 
 
 class AddressBook:
@@ -69,11 +75,15 @@ class AddressBook:
     def set_address(self, name: str, address: str) -> None:
         (self.peers if name in self.peers else self._coordinators)[name] = address
 
+    def get_coordinator_names(self) -> set[str]:
+        """Return the replicas that a site dials, with those that were added since it joined."""
+        return self._coordinators.keys() | self._learned_addresses.keys()
+
     def list_candidates(self, peer: Peer) -> list[str]:
         """Return the addresses to try in turn. The certificate shows who answers at each."""
         if peer.group == self._config.group:
             return [self.peers[peer.replica]]
-        configured_address = self._coordinators[peer.replica]
+        configured_address = (self._learned_addresses | self._coordinators)[peer.replica]
         return [self._learned_addresses.get(peer.replica, configured_address), configured_address]
 
     def create_frame(self) -> bytes:

@@ -55,6 +55,7 @@ class Hello(msgspec.Struct, forbid_unknown_fields=True):
     channel: str
     error: str | None = None
     min_version: int = 0
+    peer_names: frozenset[str] = frozenset()  # On the "replica" channel: the sender's whole group.
 
 
 class Identity(NamedTuple):
@@ -85,6 +86,7 @@ class Connection(FrameReceiver):
         super().__init__(self._receive_hello, MAX_HELLO_BYTES)
         self.channel: str = dial_channel or ""
         self.identity = Identity("", "", 0, 0)
+        self.peer_names = self.remote_peer_names = frozenset[str]()  # As in `Hello`.
         self.certificate = b""  # The remote leaf, in DER.
         self.on_established: Callable[[], None] | None = None
         self.on_close: Callable[[], None] | None = None
@@ -180,7 +182,9 @@ class Connection(FrameReceiver):
             raise HandshakeError(self.close_reason)
 
     def _send_hello(self, error: str | None = None) -> None:
-        hello = Hello(MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION)
+        hello = Hello(
+            MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION, self.peer_names
+        )
         self.send(msgspec.msgpack.encode(hello))
         self.flush()
 
@@ -198,6 +202,7 @@ class Connection(FrameReceiver):
                     f"do not overlap {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade "
                     "stickystats at the end with the earlier versions"
                 )
+            self.remote_peer_names = hello.peer_names
             self._authorize(self)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, HandshakeError) as error:
             if not self._is_dialer:

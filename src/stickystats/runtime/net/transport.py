@@ -91,6 +91,7 @@ class Transport:
         self._links: dict[Peer, Connection] = {}
         self._replica_peers = {name: Peer(config.group, name) for name in config.peers}
         self._rpc_connections: set[Connection] = set()
+        self._dialed_coordinators: set[str] = set()
         self._congested: set[Peer] = set()
         self._group_server: asyncio.Server | None = None
         self._tasks = TaskOwner(self.report_failure)
@@ -171,9 +172,13 @@ class Transport:
             await asyncio.sleep(retry_s)
             retry_s = min(1.2 * retry_s, MAX_HANDSHAKE_RETRY_S)
             await self._restore_guard.check_coordinators(context, self.proxy)
-        for name in self._config.coordinators:
+        self._dial_new_coordinators()
+
+    def _dial_new_coordinators(self) -> None:
+        for name in sorted(self.addresses.get_coordinator_names() - self._dialed_coordinators):
+            self._dialed_coordinators.add(name)
             peer = Peer(COORDINATOR_GROUP, name)
-            self._tasks.start_task(self._maintain_link(peer, context, self.proxy))
+            self._tasks.start_task(self._maintain_link(peer, self._peer_context, self.proxy))
 
     def close(self) -> None:
         """Close everything, with no further listener callbacks."""
@@ -319,6 +324,8 @@ class Transport:
             frame = self.addresses.create_frame()
             for peer in self.get_connected_peers():
                 self.send_to_peer(peer, frame)
+        if is_coordinator:
+            self._dial_new_coordinators()
 
     async def _report_connections(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(self.get_connected_peers())
@@ -383,6 +390,8 @@ class Transport:
             max_retry_s = MAX_RETRY_S
             try:
                 connection = Connection(authorize, channel)
+                if channel == "replica":
+                    connection.peer_names = frozenset(self._config.peers)
                 await dial_connection(connection, address, context, proxy)
                 self._link_addresses[peer] = address
                 if channel == "peer" and not is_loopback(parse_address(address)[0]):
@@ -426,6 +435,13 @@ class Transport:
             connection.on_frame = partial(self._rpc_server.receive_request, connection)
             connection.on_close = partial(self._rpc_connections.discard, connection)
         elif connection.channel == "replica" and is_replica and name < config.name:
+            # Otherwise, with only A of {A, B, C} grown to five, B and C could elect A. It would
+            # make D and E trusted, and {B, C} and {A, D, E} would be disjoint quorums.
+            if connection.remote_peer_names != config.peers.keys():
+                raise HandshakeError(
+                    f"{name} and {config.name} list different peers in node.toml; "
+                    "finish `cluster grow`, and restart the replica with the shorter list"
+                )
             self._attach_link(connection)
         else:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")

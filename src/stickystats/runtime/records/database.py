@@ -23,9 +23,9 @@ from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
-from stickystats.consensus.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
+from stickystats.consensus.storage.disk import PAST_ALL_KEYS, get_first_revision
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.filesystem.presence import is_present
@@ -76,7 +76,7 @@ _CORRUPTION_CODES = {
 
 
 class RecordDatabase:
-    """Implements `consensus.disk.Database`, with one connection per thread that uses it."""
+    """Implements `consensus.storage.disk.Database`, with one connection per thread that uses it."""
 
     def __init__(
         self, directory: Path, damaged_directory: Path, on_damage: Callable[[DamagedState], None]

@@ -9,7 +9,7 @@ import sqlite3
 import struct
 from collections.abc import Iterable
 
-from stickystats.consensus.disk import PAST_ALL_KEYS
+from stickystats.consensus.storage.disk import PAST_ALL_KEYS
 from stickystats.runtime.records.record_blocks import CorruptData
 
 FILTER_BYTES = 1 << 21

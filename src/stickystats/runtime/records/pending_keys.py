@@ -24,6 +24,7 @@ MAX_BUCKET_KEY_COUNT = 512
 MAX_BATCH_COUNT = 64
 # A boot decodes every stored batch, including the keys that have been indexed since.
 MAX_STORED_KEY_COUNT = 120_000
+CHECKSUM_MODULUS = 2**63
 
 Buckets = dict[bytes, dict[bytes, int]]  # prefix -> key -> revision
 
@@ -54,7 +55,7 @@ def _count_keys(buckets: Buckets) -> int:
 
 
 def _compute_revision_checksum(buckets: Buckets) -> int:
-    return sum(sum(bucket.values()) for bucket in buckets.values()) % 2**63
+    return sum(sum(bucket.values()) for bucket in buckets.values()) % CHECKSUM_MODULUS
 
 
 class PendingKeys(NamedTuple):
@@ -64,6 +65,7 @@ class PendingKeys(NamedTuple):
     start_numbers: dict[bytes, int]
     batch_sizes: dict[int, int]  # The key count of each stored batch, by ascending number.
     page_ends: PageEnds
+    revision_checksum: int = 0  # Of `buckets`.
 
     def is_in_paged_range(self, key: bytes) -> bool:
         end = self.page_ends.get(key[:PREFIX_BYTES])
@@ -95,6 +97,7 @@ class PendingKeys(NamedTuple):
         additions: Buckets = defaultdict(dict)
         for row in rows:
             additions[row.key[:PREFIX_BYTES]][row.key] = row.revision
+        checksum = self.revision_checksum + _compute_revision_checksum(additions)
         buckets = dict(self.buckets)
         superseded_keys = []
         for prefix, added in additions.items():
@@ -104,6 +107,7 @@ class PendingKeys(NamedTuple):
         keys_to_index, keys_to_page, page_ends = [], {}, dict(self.page_ends)
         due_prefixes = buckets if indexes_all else self._select_due_prefixes(buckets, len(rows))
         for prefix in sorted(due_prefixes):
+            checksum -= sum(buckets[prefix].values())
             items = sorted(buckets.pop(prefix).items())
             additions.pop(prefix, None)
             if self._can_page_keys(items, has_indexed_keys):
@@ -115,9 +119,9 @@ class PendingKeys(NamedTuple):
         first_number = min(start_numbers.values(), default=number)
         batch_sizes = {item: n for item, n in self.batch_sizes.items() if item >= first_number}
         batch_sizes[number] = _count_keys(additions)
-        checksum = _compute_revision_checksum(buckets)
+        checksum = (checksum - sum(revision for _, revision in superseded_keys)) % CHECKSUM_MODULUS
         return Update(
-            PendingKeys(buckets, start_numbers, batch_sizes, page_ends),
+            PendingKeys(buckets, start_numbers, batch_sizes, page_ends, checksum),
             KeyBatch(number, checkpoint_index, dict(additions), start_numbers, checksum, page_ends),
             keys_to_index,
             keys_to_page,
@@ -174,6 +178,7 @@ def restore_pending_keys(batches: Iterator[KeyBatch], checkpoint_index: int) -> 
             bucket.update(added)
     if _compute_revision_checksum(buckets) != newest.revision_checksum:
         return None
+    batch_sizes = dict(reversed(batch_sizes.items()))
     return PendingKeys(
-        buckets, start_numbers, dict(reversed(batch_sizes.items())), newest.page_ends
+        buckets, start_numbers, batch_sizes, newest.page_ends, newest.revision_checksum
     )

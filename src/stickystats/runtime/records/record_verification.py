@@ -8,7 +8,7 @@ function yields after a short step.
 import sqlite3
 from collections.abc import Iterator
 
-from stickystats.consensus.disk import PAST_ALL_KEYS
+from stickystats.consensus.storage.disk import PAST_ALL_KEYS
 from stickystats.runtime.records import record_sql
 from stickystats.runtime.records.key_pages import PageEnds, read_page
 from stickystats.runtime.records.record_blocks import CorruptData, contains_record, verify_row

@@ -1,6 +1,8 @@
 """The work that a site's participant hands to its host: drift check, scan and noise."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
 from msgspec.structs import replace
@@ -19,7 +21,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.schema.model import Schema
 from stickystats.query.statistics.binding import BoundRelease, bind_statistics
 from stickystats.query.statistics.model import Statistic
-from stickystats.site.commit.requests import create_refusal
+from stickystats.site.commit.votes.requests import create_refusal
 from stickystats.site.state.commands import PrepareAttempt
 
 # Little-endian int64 values per statistic; "retry" if this replica has no intact store yet or did
@@ -27,6 +29,7 @@ from stickystats.site.state.commands import PrepareAttempt
 # "undotted" if a filter would miss the ICD codes of a store from before version 0.6.0; or the
 # refusal of an event form that does not fit the snapshot's schema or the vocabulary.
 DrawValues = list[bytes] | Refusal | Literal["retry", "store_lost", "drifted", "undotted"]
+BindingResult = BoundRelease | Refusal | Literal["retry"]
 
 
 @dataclass(slots=True, eq=False)
@@ -56,16 +59,9 @@ class DrawJob:
         """A vote that a rollback lost had its check before it was first logged."""
         return not self.is_delegated and not self.entry.signed_attempt
 
-    def bind_events(
-        self, get_vocabulary: VocabularySource
-    ) -> BoundRelease | Refusal | Literal["retry"]:
-        """Complete the validation of `statistics`, which is too slow for the event loop."""
-        try:
-            return bind_statistics(self.statistics, self.schema, get_vocabulary(self.vocabulary))
-        except InvalidRequest as error:
-            return create_refusal(error)
-        except VocabularyUnavailable:
-            return "retry"
+    def create_binder(self, get_vocabulary: VocabularySource) -> Callable[[], BindingResult]:
+        """Its call completes the validation of `statistics`, and is too slow for the event loop."""
+        return partial(_bind_events, self.statistics, self.schema, self.vocabulary, get_vocabulary)
 
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
@@ -89,3 +85,17 @@ class DrawJob:
         definition = next(draw.definition for draw in self.entry.draws if draw.draw_id == draw_id)
         statistic_id = get_statistic_id(definition)
         return self.masker.mask_values(statistic_id, values, statistic.words_per_value)
+
+
+def _bind_events(
+    statistics: list[Statistic],
+    schema: Schema,
+    vocabulary: str | None,
+    get_vocabulary: VocabularySource,
+) -> BindingResult:
+    try:
+        return bind_statistics(statistics, schema, get_vocabulary(vocabulary))
+    except InvalidRequest as error:
+        return create_refusal(error)
+    except VocabularyUnavailable:
+        return "retry"

@@ -7,6 +7,7 @@ prepares to its followers through `delegation`.
 import math
 from collections.abc import Callable
 from random import Random
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,22 +18,22 @@ from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import decode_query
 from stickystats.protocol.state_format import encode_state
-from stickystats.site.commit.checks import CheckRunner
-from stickystats.site.commit.delegation import (
-    DelegatedPrepare,
-    Delegator,
-    Drafter,
-    Drafts,
-)
 from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, ForwardingMessage
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.limits import needs_sparse_floor
-from stickystats.site.commit.planning import PreparePlanner
 from stickystats.site.commit.repair_queries import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
+from stickystats.site.commit.votes.checks import CheckRunner
+from stickystats.site.commit.votes.delegation import (
+    DelegatedPrepare,
+    Delegator,
+    Drafter,
+    Drafts,
+)
+from stickystats.site.commit.votes.planning import PreparePlanner
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import RULES_VERSION
@@ -46,6 +47,11 @@ _decode_message = msgspec.msgpack.Decoder(ForwardingMessage | DelegatedPrepare |
 
 class LeadershipLost(Exception):
     """The replica does not lead, or stopped leading. The command may or may not take effect."""
+
+
+class _OpenQuery(NamedTuple):
+    callback: Callable[[messages.HistoryPage], None]
+    rollback_id: bytes  # The coordinator's, as this ledger had it when the query was sent.
 
 
 class Participant:
@@ -80,7 +86,7 @@ class Participant:
         self._now_ms = self._hour_start_ms = 0.0
         self._coordinators: dict[Peer, None] = {}
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
-        self._history_callbacks: dict[int, Callable[[messages.HistoryPage], None]] = {}
+        self._open_queries: dict[int, _OpenQuery] = {}  # By query id.
         self._history_queries: list[bytes] = []
         self._history_pages: dict[int, messages.HistoryPage] = {}  # They wait for their schemas.
         self._recovery_answers: list[tuple[Peer, bytes]] = []
@@ -213,6 +219,7 @@ class Participant:
         self._save_revocations(message.revocation_ids)
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
+            self._pin_offered_rosters(self.reporter.offers or {})
             self._responder.abort_closed_attempts(message.floors)
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
@@ -252,9 +259,12 @@ class Participant:
         self, query: messages.HistoryQuery, callback: Callable[[messages.HistoryPage], None]
     ) -> Callable[[], object]:
         """Send `query` once; the coordinator's leader answers. Return a function that cancels."""
-        self._history_callbacks[query.query_id] = callback
+        rollback_id = self.machine.state.coordinator_rollback_id
+        self._open_queries[query.query_id] = _OpenQuery(callback, rollback_id)
+        is_restoring = self.machine.state.missing_position is not None
+        query = msgspec.structs.replace(query, is_restoring=is_restoring)
         self._history_queries.append(encode(query))
-        return lambda: self._history_callbacks.pop(query.query_id, None)
+        return lambda: self._open_queries.pop(query.query_id, None)
 
     def is_job_needed(self, job: DrawJob) -> bool:
         if job.is_delegated:
@@ -296,14 +306,15 @@ class Participant:
     def _deliver_history_pages(self, reporter: Reporter) -> None:
         pages, self._history_pages = self._history_pages, {}
         for query_id, page in pages.items():
-            if query_id not in self._history_callbacks:
+            if query_id not in self._open_queries:
                 continue
             fetcher, state = reporter.schema_fetcher, self.machine.state
             offers = fetcher.complete_offers(state, "history", page.offers) if page.offers else {}
             if offers is None:
                 self._history_pages[query_id] = page
             else:
-                self._history_callbacks.pop(query_id)(msgspec.structs.replace(page, offers=offers))
+                query = self._open_queries.pop(query_id)
+                query.callback(msgspec.structs.replace(page, offers=offers))
 
     def _answer_recovery_query(self, peer: Peer, message: messages.RecoveryQuery) -> None:
         if len(self._recovery_answers) >= MAX_RECOVERY_ANSWERS_PER_FLUSH:
@@ -347,28 +358,46 @@ class Participant:
     def _is_outdated(self, message: messages.Acknowledgement | messages.HistoryPage) -> bool:
         """Return whether `message` may predate this ledger's fence or rollback id."""
         if isinstance(message, messages.HistoryPage):
-            return message.query_id not in self._history_callbacks
-        if self.machine.state.is_fenced(message.log_position, message.replaced_position):
+            if message.query_id not in self._open_queries:
+                return True
+        elif self.machine.state.is_fenced(message.log_position, message.replaced_position):
             return True
-        known_ids = (message.rollback_id, message.site_rollback_id)
+        known_ids = (message.rollback_id, self._get_expected_rollback_id(message))
         return self.machine.state.coordinator_rollback_id not in known_ids
+
+    def _get_expected_rollback_id(
+        self, message: messages.Acknowledgement | messages.HistoryPage
+    ) -> bytes:
+        """Return this ledger's id when it sent the status or query that `message` answers."""
+        if isinstance(message, messages.HistoryPage):
+            return self._open_queries[message.query_id].rollback_id
+        return message.site_rollback_id
 
     def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
         state, rollback_id = self.machine.state, message.rollback_id
+        # An answer to an earlier leader can predate the rollbacks of both sides.
+        is_fresh = isinstance(message, messages.HistoryPage) or (
+            self.reporter is not None and message.leader_nonce == self.reporter.leader_nonce
+        )
         is_final = isinstance(message, messages.Acknowledgement) and not message.is_cold_start
+        is_final &= is_fresh
         is_unchecked = state.is_cold_start_unchecked or state.is_resume_unchecked
-        is_due = state.is_restore_unchecked or (is_unchecked and is_final)
+        is_due = (state.is_restore_unchecked and is_fresh) or (is_unchecked and is_final)
         if is_due or rollback_id != state.coordinator_rollback_id:
-            expected_id = None
-            if isinstance(message, messages.Acknowledgement):
-                expected_id = message.site_rollback_id
-            fields = (rollback_id, is_final, expected_id)
+            fields = (rollback_id, is_final, self._get_expected_rollback_id(message))
             self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():
             if needs_sparse_floor(dataset) and dataset.list_forgettable_attempts(floor):
                 self._propose(commands.RaiseSparseFloor(self._get_time_ms(), name, floor))
+
+    def _pin_offered_rosters(self, offers: dict[str, messages.DatasetOffer]) -> None:
+        """Propose one roster per dataset. Its entry causes a status, and so the next call."""
+        can_pin_roster = self.machine.administration.can_pin_offered_roster
+        for offer in filter(None, map(offers.get, self.machine.state.datasets)):
+            if roster := next(filter(can_pin_roster, offer.rosters), None):
+                self._propose(commands.PinOfferedRoster(self._get_time_ms(), roster))
 
     def _unpin_rosters(self, oldest_versions: dict[str, int]) -> None:
         for name, dataset in self.machine.state.datasets.items():

@@ -21,7 +21,9 @@ from stickystats.protocol.messages import (
     Prepare,
     ReleaseRequest,
     Restriction,
+    SignedPayers,
     decode_network_snapshot,
+    encode,
 )
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
 from stickystats.protocol.seal import SiteValues
@@ -136,28 +138,50 @@ class HistoryReader:
 
     def _read_commits(self, query: recovery.ReadCommits) -> list[recovery.CommitRecord]:
         records, size_bytes = [], 0
+        committed_ids = {
+            draw_id
+            for dataset in self._machine.state.datasets.values()
+            for attempt in dataset.attempts.values()
+            if attempt.state == "committed"
+            for draw_id in attempt.draw_ids
+        }
         for vote_sequence, sequence in query.sequences:
             vote = self._find_event(vote_sequence, "prepare", *RESTORED_KINDS)
             commit = self._find_event(sequence, "commit", *RESTORED_KINDS)
             if vote is None or commit is None or size_bytes >= recovery.MAX_PAGE_BYTES:
                 break
-            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose)
-            vote = vote if vote.release_id else self._select_charged_draws(vote)
+            payers = self._machine.ledger.doubts.read_payers(self._list_draw_ids(vote))
+            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose) + len(encode(payers))
+            if not vote.release_id:
+                vote = self._select_restored_draws(vote, committed_ids, payers)
             records.append(
                 recovery.CommitRecord(
                     *(sequence, commit.attempt, max(0, commit.time_ms), commit.kind != "commit"),
                     *(commit.decision, vote.dataset, vote.snapshot, vote.definitions),
-                    *(vote.restricted_ids, vote.analyst, vote.purpose),
+                    *(vote.restricted_ids, vote.analyst, vote.purpose, payers),
                 )
             )
         return records
 
-    def _select_charged_draws(self, event: AuditEvent) -> AuditEvent:
-        """A restore also lists the draws that it only reserves, and names no analyst."""
+    def _list_draw_ids(self, event: AuditEvent) -> Sequence[bytes]:
         drawn_ids = list_drawn_ids(event.definitions, event.restricted_ids)
         lineage = self._machine.state.datasets[event.dataset].lineage
-        draws = map(self._machine.ledger.get_draw, get_draw_ids(lineage, event.snapshot, drawn_ids))
-        mask = [draw is not None and draw.state == "charged" for draw in draws]
+        return get_draw_ids(lineage, event.snapshot, drawn_ids)
+
+    def _select_restored_draws(
+        self, event: AuditEvent, committed_ids: set[bytes], payers: SignedPayers
+    ) -> AuditEvent:
+        """Keep the draws that a restore has charged. `event` also lists those that it reserved.
+
+        A commit can have charged one of those since the coordinator listed the events. Only that
+        commit names the payer, so its own record or its attempt must report the draw.
+        """
+        mask = [
+            (draw := self._machine.ledger.get_draw(draw_id)) is not None
+            and draw.state == "charged"
+            and (draw_id in payers or draw_id not in committed_ids)
+            for draw_id in self._list_draw_ids(event)
+        ]
         return replace(
             event,
             analyst="",
@@ -211,6 +235,5 @@ class HistoryReader:
         return network.roster_id, SiteValues(event.release_id, snapshot, record.as_of, values)
 
     def _find_event(self, sequence: int, *kinds: str) -> AuditEvent | None:
-        found_sequence, _, encoded = next(self._machine.audit.scan(sequence), (None, b"", b""))
-        event = decode_audit_event(encoded) if found_sequence == sequence else None
+        event = self._machine.audit.find_event(sequence)
         return event if event is not None and event.kind in kinds else None

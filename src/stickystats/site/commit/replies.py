@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stickystats.protocol.messages import (
     MAX_COPIED_BYTES,
     MAX_COPIED_COLLECTOR_BYTES,
@@ -25,41 +27,46 @@ class Route(NamedTuple):
 
 
 @dataclass(slots=True)
-class _EncodedReply:
-    to_caller: bytes
-    to_collector: dict[str, bytes]
+class _SavedReply:
+    reply: Reply
+    collector: str  # Gets a sealed answer instead of the caller.
     size_bytes: int
     transmission: int = -1  # The latest that was answered.
+
+    def encode_payloads(self, route: Route) -> dict[str, bytes]:
+        reply = replace(self.reply, transmission=route.transmission)
+        if not self.collector:
+            return {route.caller: encode(reply)}
+        receipt = replace(reply, answer=Committed(b""))
+        return {route.caller: encode(receipt), self.collector: encode(reply)}
 
 
 class ReplySender:
     def __init__(self, forwarder: Forwarder, leader_nonce: bytes) -> None:
         self._leader_nonce = leader_nonce
         self._forwarder = forwarder
-        self._sent: RecentCalls[_EncodedReply] = RecentCalls()
+        self._sent: RecentCalls[_SavedReply] = RecentCalls()
         self.remove_expired = self._sent.remove_expired
 
     def save_reply(
         self, call_id: bytes, position: Position, answer: Answer, collector: str, now_ms: float
     ) -> None:
-        payload = encode(Reply(position, call_id, answer, self._leader_nonce))
-        reply = _EncodedReply(payload, {}, len(payload))
-        if collector and isinstance(answer, Committed):
-            reply.to_caller = encode(Reply(position, call_id, Committed(b""), self._leader_nonce))
-            reply.to_collector = {collector: payload}
-        self._sent.put_item(call_id, reply, reply.size_bytes, now_ms)
+        reply = Reply(position, call_id, answer, self._leader_nonce)
+        collector = collector if isinstance(answer, Committed) else ""
+        saved = _SavedReply(reply, collector, len(encode(reply)))
+        self._sent.put_item(call_id, saved, saved.size_bytes, now_ms)
 
     def send_reply(self, call_id: bytes, route: Route, now_ms: float) -> bool:
         """Return False if no reply to the call is saved."""
-        reply = self._sent.pop_item(call_id)
-        if reply is None:
+        saved = self._sent.get_item(call_id)
+        if saved is None:
             return False
-        self._sent.put_item(call_id, reply, reply.size_bytes, now_ms)
+        if 0 <= saved.transmission < route.transmission:  # Each resend extends the retention.
+            self._sent.put_item(call_id, saved, saved.size_bytes, now_ms)
         if route.caller:
             payloads = {}
-            max_bytes = MAX_COPIED_COLLECTOR_BYTES if reply.to_collector else MAX_COPIED_BYTES
-            if reply.size_bytes <= max_bytes or route.transmission > reply.transmission:
-                payloads = {route.caller: reply.to_caller} | reply.to_collector
-                reply.transmission = route.transmission
+            max_bytes = MAX_COPIED_COLLECTOR_BYTES if saved.collector else MAX_COPIED_BYTES
+            if saved.size_bytes <= max_bytes or route.transmission > saved.transmission:
+                payloads, saved.transmission = saved.encode_payloads(route), route.transmission
             self._forwarder.send_message(route.forwarder, ForwardedReplies(call_id, payloads))
         return True

@@ -12,7 +12,10 @@ from stickystats.protocol.messages import (
     BlockReason,
     DatasetOffer,
     Decision,
+    RollbackReport,
+    SiteHealth,
     Status,
+    StatusQuery,
 )
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
@@ -34,7 +37,7 @@ class Reporter:
     def __init__(self, group: Group, leader_nonce: bytes) -> None:
         self._group = group
         self._term = group.term
-        self._leader_nonce = leader_nonce
+        self.leader_nonce = leader_nonce
         self._event_waiters: list[tuple[int, Callable[[], None]]] = []
         self._offer_version = 0
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
@@ -84,24 +87,28 @@ class Reporter:
             machine.is_serving,
             self._offer_version,
             event,
-            charged,
-            last_attempt,
+            state.event_number,
             is_routine,
-            self._leader_nonce,
-            event_number=state.event_number,
-            schema_range=self.schema_fetcher.get_next_range(),
-            lost_revocation_ids=self._lost_revocation_ids,
-            rollback_id=state.coordinator_rollback_id,
-            is_position_checked=is_checked,
-            drifted_datasets=tuple(
-                name for name, item in state.datasets.items() if item.drifted_hosts
+            self.leader_nonce,
+            self._group.protocol_version,
+            StatusQuery(
+                self.schema_fetcher.get_next_range(),
+                any(map(needs_sparse_floor, state.datasets.values())),
             ),
-            needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
-            log_position=state.log_position,
-            commit_proofs=self._find_commit_proofs(machine),
-            protocol_version=self._group.protocol_version,
-            package_version=PACKAGE_VERSION,
-            blocked_datasets=dict(blocked_datasets),
+            RollbackReport(
+                state.log_position,
+                state.coordinator_rollback_id,
+                charged,
+                last_attempt,
+                self._lost_revocation_ids,
+                is_checked,
+                self._find_commit_proofs(machine),
+            ),
+            SiteHealth(
+                PACKAGE_VERSION,
+                tuple(name for name, item in state.datasets.items() if item.drifted_hosts),
+                dict(blocked_datasets),
+            ),
         )
 
     def receive(

@@ -14,27 +14,24 @@ from msgspec.structs import replace
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
-from stickystats.site.commit.delegation import Delegator
+from stickystats.site.commit.aborts import get_abort_outcomes, plan_abort
 from stickystats.site.commit.jobs import DrawJob, DrawValues
-from stickystats.site.commit.planning import (
-    UNDOTTED_CODES_REFUSAL,
-    Draft,
-    PreparePlanner,
-    plan_vote_without_rows,
-)
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
+from stickystats.site.commit.votes.delegation import Delegator
+from stickystats.site.commit.votes.obstacles import complete_entry, plan_obstacle, refuse_for_drift
+from stickystats.site.commit.votes.planning import (
+    Draft,
+    PreparePlanner,
+)
 from stickystats.site.state.commands import (
-    AbortAttempt,
     AnyAttemptEntry,
     AttemptBatch,
     CommitAttempt,
-    PrepareAttempt,
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
-from stickystats.site.state.policy import DRIFT_REFUSAL
-from stickystats.site.state.proofs import Proofs
+from stickystats.site.state.recovery.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
@@ -57,6 +54,13 @@ class _PendingCall:
     is_proposed: bool = False
     is_repeat: bool = False  # As in `PrepareAttempt`.
     is_below_floor: bool = False  # As in `AbortAttempt`.
+
+    def add_route(self, route: Route) -> None:
+        """Every route keeps the first one's transmission, for `Reply.transmission`."""
+        if first_route := next(iter(self.routes.values()), None):
+            route = Route(route.forwarder, route.caller, first_route.transmission)
+        if route.caller:
+            self.routes[route.forwarder] = route
 
 
 class Responder:
@@ -95,19 +99,18 @@ class Responder:
         ):
             return
         self._attempt_count += 1
-        routes = {route.forwarder: route} if route.caller else {}
         if call.call_id in self._calls:
-            self._calls[call.call_id].routes |= routes
+            self._calls[call.call_id].add_route(route)
         elif not self._sender.send_reply(call.call_id, route, self.now_ms):
             try:
                 body = messages.decode_body(call.body)
             except messages.DECODE_ERRORS as error:
                 return messages.log_decode_error(route.caller, call.body, error)
             self._attempt_count += len(body.attempts[1:])
-            pending = _PendingCall(call.call_id, body, routes, call.log_position)
+            pending = _PendingCall(call.call_id, body, {}, call.log_position)
+            pending.add_route(route)
             if isinstance(body, Prepare) and self._predates_restore(call):
-                # It can lack the signature of a lost yes vote, so each new vote is postponed.
-                return self._finish_call(pending)
+                return self._run_steps(pending, [plan_obstacle("predates_restore")])
             self._start_call(pending, call.body)
 
     def abort_closed_attempts(self, floors: dict[str, int]) -> None:
@@ -146,9 +149,9 @@ class Responder:
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         pending, index = self._jobs.pop(job)
-        pending.steps[index] = self._complete_entry(job, values)
+        pending.steps[index] = complete_entry(job, values)
         if values == "drifted" and not job.statistics:  # It may stand for the call's drafts too.
-            pending.steps[:] = map(_refuse_for_drift, pending.steps)
+            pending.steps[:] = map(refuse_for_drift, pending.steps)
         pending.job_count -= 1
         if not pending.job_count:
             self._log_call(pending)
@@ -174,7 +177,9 @@ class Responder:
             return self._finish_call(pending)
         pending.load = limits.measure_call(dataset, body)
         # Prepares can wait for a source check for ever, which must not block another dataset.
-        other_loads = [it.load for it in self._calls.values() if it.body.dataset == body.dataset]
+        other_loads = [
+            call.load for call in self._calls.values() if call.body.dataset == body.dataset
+        ]
         if limits.is_overloaded(dataset, body, pending.load, other_loads):
             return
         self._calls[pending.call_id] = pending
@@ -186,8 +191,7 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            entries = _plan_abort(dataset, body, time_ms)
-            pending.steps += [replace(it, is_below_floor=pending.is_below_floor) for it in entries]
+            pending.steps += plan_abort(dataset, body, time_ms, pending.is_below_floor)
         self._log_call(pending)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
@@ -232,35 +236,13 @@ class Responder:
             votes = _get_votes(dataset, body, self._machine.proofs)
             return replace(votes, time_ms=max(0, self._get_time_ms()))
         if isinstance(body, Abort):
-            return _get_abort_outcomes(dataset, body)
+            return get_abort_outcomes(dataset, body)
         # The shares of a batch leave only once all of it is charged.
         if dataset is None or _get_states(dataset, body) != {"committed"}:
             return messages.NotPrepared()
         sealed = self._sealer.seal_reply(self._machine.ledger, dataset, body)
         self._sealed_bytes += messages.MAX_SEALED_BYTES if sealed is None else len(sealed)
         return messages.NotPrepared() if sealed is None else messages.Committed(sealed)
-
-    def _complete_entry(self, job: DrawJob, values: DrawValues) -> PrepareAttempt | None:
-        """Return `None` to postpone the vote. The coordinator then asks again, in another batch."""
-        entry = job.entry
-        if values == "store_lost":
-            return plan_vote_without_rows(entry)
-        if values == "drifted":
-            return replace(entry, refusal=DRIFT_REFUSAL)
-        if values == "undotted":
-            return replace(entry, refusal=UNDOTTED_CODES_REFUSAL)
-        if isinstance(values, messages.Refusal):
-            # A release that this site once accepted waits, since other sites may have paid.
-            return None if entry.signed_attempt else replace(entry, refusal=values)
-        if isinstance(values, str):
-            return None
-        return job.add_values(values)
-
-
-def _refuse_for_drift(step: _Step) -> _Step:
-    if isinstance(step, PrepareAttempt) and step.refusal is None and not step.signed_attempt:
-        return replace(step, refusal=DRIFT_REFUSAL)
-    return step
 
 
 def _get_states(dataset: Dataset, call: Commit) -> set[str]:
@@ -279,21 +261,6 @@ def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAtt
         CommitAttempt(time_ms, call.dataset, number, call.decisions.get(number))
         for number in numbers
     ]
-
-
-def _plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttempt]:
-    def needs_entry(number: int) -> bool:
-        if (attempt := dataset.attempts.get(number)) is None and not dataset.is_forgotten(number):
-            return True  # A tombstone, against a late prepare.
-        is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
-        is_new = attempt is not None and attempt.state != "aborted" and not attempt.is_unpublished
-        return is_decided or is_new
-
-    def create_entry(number: int) -> AbortAttempt:
-        keeps_charge = call.keeps_charge.get(number)
-        return AbortAttempt(time_ms, call.dataset, number, keeps_charge, call.floor)
-
-    return list(map(create_entry, filter(needs_entry, call.attempts)))
 
 
 def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
@@ -322,15 +289,3 @@ def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messag
         tuple(void_predecessors),
         signatures=b"".join(signatures),
     )
-
-
-def _get_abort_outcomes(dataset: Dataset | None, call: Abort) -> messages.Aborted:
-    refunded, charged, in_doubt = [], [], []
-    for number in call.attempts:
-        if dataset is not None and number in dataset.in_doubt_draws:
-            in_doubt.append(number)
-        elif dataset is not None and dataset.is_attempt_charged(number):
-            charged.append(number)
-        else:
-            refunded.append(number)
-    return messages.Aborted(tuple(refunded), tuple(charged), tuple(in_doubt))

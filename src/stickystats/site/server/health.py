@@ -8,11 +8,11 @@ from stickystats.protocol.messages import BlockReason
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Sample, list_budget_samples
-from stickystats.site.commit.drift import DriftConfirmation
-from stickystats.site.commit.store_copies import StoreCopies, StoreKey
-from stickystats.site.server.history_server import ROLLBACK_MESSAGE
+from stickystats.site.commit.sources.drift import DriftConfirmation
+from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.replica import SiteReplica
-from stickystats.site.server.restore_problems import list_restore_problems
+from stickystats.site.server.steward.history_server import ROLLBACK_MESSAGE
+from stickystats.site.server.steward.restore_problems import list_restore_problems
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.spending import get_period_spending
 

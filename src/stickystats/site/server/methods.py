@@ -12,15 +12,16 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
-from stickystats.site.commit.drift import CheckProgress
-from stickystats.site.commit.store_copies import StoreKey
-from stickystats.site.server.stores import FileName
+from stickystats.site.commit.sources.drift import CheckProgress
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server.storage.stores import FileName
 from stickystats.site.state.commands import StewardCall, StewardCommand
 from stickystats.site.state.model import Snapshot
-from stickystats.site.state.offers import Approval
+from stickystats.site.state.steward.offers import Approval
 
 # Linux caches a write of a whole huge page as one, which makes scans of the copy faster.
 CHUNK_SIZE_BYTES = 2 << 20
+LIST_TIMEOUT_S = 10.0
 MAX_LOOKUP_CODES = 5000
 LEDGER_PAGE_SIZE = 256  # A page of a long ledger holds the event loop for about 4 ms.
 
@@ -50,6 +51,9 @@ class DatasetStatus(msgspec.Struct, forbid_unknown_fields=True):
     rosters: list[Roster]  # Those that are pinned, oldest first.
     source_hosts: list[str] = []  # Those that have reported on the current sources.
     is_unwatched: bool = False
+    recent_spending: str = "0"  # In the last `recent_day_count` days.
+    recent_day_count: int = 1
+    current_day: int = 0  # Since 1970, on the site's clock.
 
 
 class LedgerEntry(msgspec.Struct, gc=False, forbid_unknown_fields=True):

@@ -1,4 +1,4 @@
-"""Runs a site's scans on threads: light ones first, and analysts in turn."""
+"""Runs a site's scans on threads: in lanes by cost, and analysts in turn."""
 
 import asyncio
 import threading
@@ -10,17 +10,16 @@ from typing import Generic, TypeVar
 
 from stickystats.store.scan.timeslice import request_long_timeslice
 
-MAX_LIGHT_BATCH_SIZE = 64
-
 Task = TypeVar("Task")
 Result = TypeVar("Result")
 _Inbox = SimpleQueue[list[Task] | None]
 
 
 @dataclass(slots=True)
-class _Lane(Generic[Task]):
+class Lane(Generic[Task]):
     free_slot_count: int
-    max_batch_size: int
+    max_batch_size: int = 1
+    is_heavy: bool = True
     queues: dict[str, deque[Task]] = field(default_factory=dict)  # By analyst, next turn first.
     # A stack: the last thread to finish has warm caches.
     idle_inboxes: list[_Inbox[Task]] = field(default_factory=list)
@@ -37,34 +36,43 @@ class _Lane(Generic[Task]):
 
 
 class Scheduler(Generic[Task, Result]):
-    """Light and heavy tasks have separate threads, so that neither kind waits for the other.
+    """Each lane has its own threads, so that no task waits for one in another lane.
 
     A thread calls `run_batch`, which returns one result per task. Then the loop calls
-    `complete_task` with each result, or with the batch's exception. Light tasks that wait together
-    form one batch. Threads start on demand. The caller bounds the number of tasks. Valid on the
-    loop thread only.
+    `complete_task` with each result, or with the batch's exception. A lane's tasks that wait
+    together form one batch. Threads start on demand. The caller bounds the number of tasks. Valid
+    on the loop thread only.
     """
 
     def __init__(
         self,
-        light_slot_count: int,
-        heavy_slot_count: int,
+        lanes: Sequence[Lane[Task]],
         run_batch: Callable[[list[Task]], Sequence[Result | Exception]],
         complete_task: Callable[[Task, Result | Exception], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._run_batch = run_batch
         self._complete_task = complete_task
-        self._light_lane: _Lane[Task] = _Lane(light_slot_count, MAX_LIGHT_BATCH_SIZE)
-        self._heavy_lane: _Lane[Task] = _Lane(heavy_slot_count, 1)
+        self._lanes = lanes
         self._inboxes: list[_Inbox[Task]] = []
         self._is_dispatch_scheduled = False
         self._is_closed = False
 
-    def submit_task(self, task: Task, analyst: str, is_heavy: bool) -> None:
-        lane = self._heavy_lane if is_heavy else self._light_lane
-        lane.queues.setdefault(analyst, deque()).append(task)
+    def submit_task(self, task: Task, analyst: str, lane_index: int) -> None:
+        self._lanes[lane_index].queues.setdefault(analyst, deque()).append(task)
         self._schedule_dispatch()
+
+    def remove_tasks(self, predicate: Callable[[Task], bool]) -> list[Task]:
+        """Remove and return the waiting tasks that satisfy `predicate`."""
+        removed_tasks: list[Task] = []
+        for lane in self._lanes:
+            for analyst, queue in list(lane.queues.items()):
+                for _ in range(len(queue)):
+                    task = queue.popleft()
+                    (removed_tasks if predicate(task) else queue).append(task)
+                if not queue:
+                    del lane.queues[analyst]
+        return removed_tasks
 
     def close(self) -> None:
         """Drop the waiting tasks and the results of the running ones."""
@@ -80,7 +88,7 @@ class Scheduler(Generic[Task, Result]):
 
     def _dispatch_tasks(self) -> None:
         self._is_dispatch_scheduled = False
-        for lane in (self._light_lane, self._heavy_lane):
+        for lane in self._lanes:
             while lane.queues and lane.free_slot_count and not self._is_closed:
                 tasks = lane.take_batch()
                 try:
@@ -94,14 +102,17 @@ class Scheduler(Generic[Task, Result]):
                     lane.free_slot_count -= 1
                     inbox.put(tasks)
 
-    def _start_thread(self, lane: _Lane[Task]) -> _Inbox[Task]:
+    def _start_thread(self, lane: Lane[Task]) -> _Inbox[Task]:
         inbox: _Inbox[Task] = SimpleQueue()
-        threading.Thread(target=self._run_batches, args=(inbox, lane), name="draw").start()
+        # A daemon, so that the process exits without waiting for a delay.
+        threading.Thread(
+            target=self._run_batches, args=(inbox, lane), name="draw", daemon=True
+        ).start()
         self._inboxes.append(inbox)
         return inbox
 
-    def _run_batches(self, inbox: _Inbox[Task], lane: _Lane[Task]) -> None:
-        if lane is self._heavy_lane:
+    def _run_batches(self, inbox: _Inbox[Task], lane: Lane[Task]) -> None:
+        if lane.is_heavy:
             request_long_timeslice()
         while tasks := inbox.get():
             try:
@@ -115,7 +126,7 @@ class Scheduler(Generic[Task, Result]):
     def _complete_batch(
         self,
         inbox: _Inbox[Task],
-        lane: _Lane[Task],
+        lane: Lane[Task],
         tasks: list[Task],
         results: Sequence[Result | Exception],
     ) -> None:

@@ -14,26 +14,28 @@ from stickystats.runtime.net.transport import Transport
 from stickystats.runtime.operations import Lifecycle, OperationsServer
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.participant import Participant
-from stickystats.site.server.audit_server import AuditServer
 from stickystats.site.server.backup_marker import (
     read_backup_marker,
     read_join_rollback_id,
 )
-from stickystats.site.server.builds import BuildRecords
 from stickystats.site.server.check_workers import CheckWorkers
-from stickystats.site.server.code_lookup import register_code_lookup
-from stickystats.site.server.drift import DriftMonitor
 from stickystats.site.server.health import SiteHealth
-from stickystats.site.server.history_server import HistoryServer
-from stickystats.site.server.key_replacement import KeyReplacement
 from stickystats.site.server.keys_file import check_keys_file, load_keys
 from stickystats.site.server.replica import SiteReplica
-from stickystats.site.server.source_checks import SourceChecks
-from stickystats.site.server.steward_server import StewardServer
-from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.server.stores import StoreDirectory
-from stickystats.site.server.unconfirmed_changes import read_unconfirmed_events
-from stickystats.site.server.uploads import UploadReceiver
+from stickystats.site.server.sources.drift import DriftMonitor
+from stickystats.site.server.sources.source_checks import SourceChecks
+from stickystats.site.server.sources.source_routes import SourceRoutes
+from stickystats.site.server.steward.audit_server import AuditServer
+from stickystats.site.server.steward.code_lookup import register_code_lookup
+from stickystats.site.server.steward.history_server import HistoryServer
+from stickystats.site.server.steward.key_replacement import KeyReplacement
+from stickystats.site.server.steward.steward_server import StewardServer
+from stickystats.site.server.steward.unconfirmed_changes import read_unconfirmed_events
+from stickystats.site.server.storage.builds import BuildRecords
+from stickystats.site.server.storage.memory_limit import sample_memory_limit_bytes
+from stickystats.site.server.storage.store_sync import StoreSync
+from stickystats.site.server.storage.stores import StoreDirectory
+from stickystats.site.server.storage.uploads import UploadReceiver
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.commands import decode_genesis
 from stickystats.site.state.logical_view import create_logical_view
@@ -87,7 +89,9 @@ def _start_services(
             config.fault_rate,
         )
 
-    stores = StoreDirectory(config.data_directory)
+    stores = StoreDirectory(
+        config.data_directory, sample_memory_limit_bytes(config.store_memory_mib)
+    )
     stores.check_formats()
     host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
@@ -104,7 +108,11 @@ def _start_services(
     store_sync = StoreSync(replica, stores, uploads, peers, task_group)
     host.is_ready = store_sync.can_lead
     source_checks = SourceChecks(replica, config.data_directory)
-    drift_monitor = DriftMonitor(replica, config.name, host_names, peers, source_checks, task_group)
+    routes = SourceRoutes(host_names, peers)
+    routes.register_methods(transport)
+    drift_monitor = DriftMonitor(
+        replica, config.name, host_names, routes, source_checks, task_group
+    )
     confirmation = drift_monitor.confirmation
     workers = DrawWorkers(
         replica, stores, store_sync, confirmation.finish_job, task_group, keys.noise_key
@@ -139,5 +147,6 @@ def _start_services(
     task_group.create_task(store_sync.run())
     task_group.create_task(source_checks.run())
     task_group.create_task(check_workers.run())
+    task_group.create_task(workers.run())
     task_group.create_task(trim_heap_periodically())
     return host

@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+from bisect import bisect_left
 from collections.abc import Callable
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -13,18 +16,27 @@ from numpy.typing import NDArray
 from stickystats.privacy.noise import add_noise
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.weight import is_heavy_release
-from stickystats.site.commit.jobs import DrawJob, DrawValues
-from stickystats.site.commit.store_copies import StoreKey
+from stickystats.site.commit.jobs import BindingResult, DrawJob, DrawValues
+from stickystats.site.commit.sources.store_copies import StoreKey
+from stickystats.site.server.analyst_pool import AnalystPool
 from stickystats.site.server.replica import SiteReplica
-from stickystats.site.server.scheduler import Scheduler
-from stickystats.site.server.store_sync import StoreSync
-from stickystats.site.server.stores import StoreDirectory, StoreUnavailable
-from stickystats.store.manifest import MigrationPending
+from stickystats.site.server.scheduler import Lane, Scheduler
+from stickystats.site.server.storage.store_sync import StoreSync
+from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable
+from stickystats.store.events.plan import EventPlan, plan_release
+from stickystats.store.manifest import DamagedStore, MigrationPending, read_manifest
+from stickystats.store.scan.delay import MAX_DELAY_RATIO
 from stickystats.store.scan.splitting import CORE_COUNT
 
+MAX_LIGHT_BATCH_SIZE = 64
 LIGHT_SLOT_COUNT = min(4, CORE_COUNT)
 HEAVY_SLOT_COUNT = 4 if CORE_COUNT >= 8 else 1
-EVENT_SLOT_COUNT = 8  # An event release spends most of its time in its delay, without a core.
+# An event release keeps its slot during its delay. The longest delay that it can get selects its
+# lane, so that it waits only for delays of about its own length.
+EVENT_LANE_BOUNDS_S = (2.0, 16.0)
+EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
+PLANNING_WORKER_COUNT = 2
+MAX_LIGHT_PLANNING_BYTES = 64 << 10
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +45,7 @@ class _Task(NamedTuple):
     job: DrawJob
     key: StoreKey
     is_after_repair: bool
+    plan: EventPlan | None = None
 
 
 _get_target = attrgetter("key", "job.schema")
@@ -56,6 +69,16 @@ def is_heavy(job: DrawJob) -> bool:
     return is_heavy_release([draw.definition for draw in job.entry.draws], value_count)
 
 
+def _plan_events(bind: Callable[[], BindingResult], store_path: Path) -> EventPlan | DrawValues:
+    """Runs in a worker process."""
+    if not isinstance(release := bind(), BoundRelease):
+        return release
+    try:
+        return plan_release(release, read_manifest(store_path).schema)
+    except DamagedStore as error:
+        raise StoreUnavailable(str(error)) from error
+
+
 class DrawWorkers:
     """The participant bounds the number of jobs, and so the scheduler's queues."""
 
@@ -75,13 +98,21 @@ class DrawWorkers:
         self._task_group = task_group
         self._noise_key = noise_key
         self.draw_count = 0
+        self._planning_pool = AnalystPool(PLANNING_WORKER_COUNT)
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
-            LIGHT_SLOT_COUNT, HEAVY_SLOT_COUNT, self._run_batch, self._complete_task
+            [Lane(LIGHT_SLOT_COUNT, MAX_LIGHT_BATCH_SIZE, is_heavy=False), Lane(HEAVY_SLOT_COUNT)],
+            self._run_batch,
+            self._complete_task,
         )
-        # With threads of their own, event releases hold up no other. All of them are heavy.
         self._event_scheduler: Scheduler[_Task, DrawValues] = Scheduler(
-            0, EVENT_SLOT_COUNT, self._draw_event_values, self._complete_task
+            [Lane(EVENT_SLOT_COUNT) for _ in range(len(EVENT_LANE_BOUNDS_S) + 1)],
+            self._draw_event_values,
+            self._complete_event_task,
         )
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        await self._planning_pool.run()
 
     def start_job(self, job: DrawJob, is_after_repair: bool = False) -> None:
         if not job.statistics:
@@ -89,12 +120,51 @@ class DrawWorkers:
             return
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)
         task = _Task(job, key, is_after_repair)
-        scheduler = self._event_scheduler if job.has_events else self._scheduler
-        scheduler.submit_task(task, job.entry.analyst, is_heavy(job))
+        if job.has_events:
+            self._task_group.create_task(self._submit_event_task(task))
+        else:
+            self._scheduler.submit_task(task, job.entry.analyst, lane_index=is_heavy(job))
 
     def close(self) -> None:
         self._scheduler.close()
         self._event_scheduler.close()
+
+    async def _submit_event_task(self, task: _Task) -> None:
+        job, analyst = task.job, task.job.entry.analyst
+        bind = job.create_binder(self._stores.vocabularies.get_vocabulary)
+        create_plan = partial(_plan_events, bind, self._stores.get_path(task.key))
+        is_large = (
+            sum([len(draw.definition) for draw in job.entry.draws]) > MAX_LIGHT_PLANNING_BYTES
+        )
+        async with self._planning_pool.get_lock(analyst, is_large):
+            if self._is_task_obsolete(task):
+                return self._complete_task(task, "retry")
+            try:
+                result = await self._planning_pool.run_job(create_plan, is_large)
+            except Exception as error:
+                return self._complete_task(task, error)
+        if not isinstance(result, EventPlan):
+            return self._complete_task(task, result)
+        lane_index = bisect_left(EVENT_LANE_BOUNDS_S, result.patient_time_s * MAX_DELAY_RATIO)
+        self._event_scheduler.submit_task(task._replace(plan=result), analyst, lane_index)
+        self._drop_obsolete_event_tasks()
+
+    def _is_task_obsolete(self, task: _Task) -> bool:
+        """An abort leaves its job with the participant. A restored release has attempt 0."""
+        dataset = self._replica.machine.state.datasets.get(task.job.entry.dataset)
+        number = task.job.entry.attempt
+        if number and dataset and (number in dataset.attempts or dataset.is_closed(number)):
+            return True
+        return not self._replica.is_job_needed(task.job)
+
+    def _drop_obsolete_event_tasks(self) -> None:
+        """A running task stays: only the real scan would postpone its stop, and so be visible."""
+        for task in self._event_scheduler.remove_tasks(self._is_task_obsolete):
+            self._complete_task(task, "retry")
+
+    def _complete_event_task(self, task: _Task, result: DrawValues | Exception) -> None:
+        self._complete_task(task, result)
+        self._drop_obsolete_event_tasks()
 
     def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
         is_store_unavailable = isinstance(result, StoreUnavailable)
@@ -161,15 +231,13 @@ class DrawWorkers:
         return [results.get(task.job, "retry") for task in tasks]
 
     def _draw_event_values(self, tasks: list[_Task]) -> list[DrawValues]:
-        ((job, key, _),) = tasks
+        ((job, key, _, plan),) = tasks
+        assert plan is not None
         if not self._replica.is_job_needed(job):
             return ["retry"]
-        release = job.bind_events(self._stores.vocabularies.get_vocabulary)
-        if not isinstance(release, BoundRelease):
-            return [release]
         self._stores.record_scan(key)
         with self._stores.acquire(key) as store:
             if store.misses_undotted_codes(job.unpaid_statistics, self._noise_key):
                 return ["undotted"]
-            true_values = store.evaluate_events(release)
+            true_values = store.evaluate_plan(plan)
         return [compute_noisy_values(true_values, job, self._noise_key)]

@@ -8,6 +8,7 @@ import hmac
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
 from stickystats.protocol.messages import Decision, Position, encode
@@ -53,11 +54,11 @@ class AuditTrail:
 
     def append(self, event: AuditEvent) -> None:
         state = self._state
-        fields = msgspec.structs.astuple(event)
         if event.decision is None:
             # Without its empty last fields, an event has the bytes that earlier versions hashed.
-            fields = fields[:-1] if event.restricted_ids else fields[:-2]
-        encoded = encode(fields)
+            encoded = encode(astuple(event)[: -1 if event.restricted_ids else -2])
+        else:
+            encoded = encode(event)
         state.sequence += 1
         state.chain_hash = get_chain_hash(state.chain_hash, state.sequence, encoded)
         self._records.put(AUDIT_PREFIX + state.sequence.to_bytes(8), state.chain_hash + encoded)
@@ -90,6 +91,10 @@ class AuditTrail:
         """Yield (sequence, chain hash, encoded event). Sequences skip only at a restore."""
         for key, value in self._records.scan(AUDIT_PREFIX, start_sequence.to_bytes(8)):
             yield int.from_bytes(key[1:]), value[:HASH_SIZE_BYTES], value[HASH_SIZE_BYTES:]
+
+    def find_event(self, sequence: int) -> AuditEvent | None:
+        record = self._records.get(AUDIT_PREFIX + sequence.to_bytes(8))
+        return None if record is None else decode_audit_event(record[HASH_SIZE_BYTES:])
 
     def get_position(self) -> Position:
         sequence, chain_hash = self._state.sequence, self._state.chain_hash

@@ -16,6 +16,7 @@ from stickystats.protocol.messages import (
     Position,
     Refusal,
     ReleaseOrigin,
+    SignedPayers,
     SparseFloor,
 )
 from stickystats.protocol.roster import Member, Roster
@@ -41,6 +42,10 @@ class DatasetCommand(Message, frozen=True):
 class PinRoster(DatasetCommand, frozen=True, tag=2):
     roster: Roster
     is_restored: bool = False  # Only the coordinator claims that the steward approved it.
+
+
+class PinTransitionalRoster(PinRoster, frozen=True, tag=84):
+    """The roster only finishes the releases in progress, so no setting may come to refer to it."""
 
 
 class ApproveSchemas(DatasetCommand, frozen=True, tag=3):
@@ -70,7 +75,7 @@ class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
     is_unwatched: bool = False  # The steward chose to bind no `sources`.
     # The current snapshot that the steward's command compared this one with, or "" for none.
     expected_snapshot: str | None = None
-    missing_tables: tuple[str, ...] = ()  # `fingerprint` covers these, so a rebinding keeps them.
+    missing_inputs: tuple[str, ...] = ()  # `fingerprint` covers these, so a rebinding keeps them.
 
 
 class UnwatchSources(DatasetCommand, frozen=True, tag=30):
@@ -101,6 +106,8 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     origin: ReleaseOrigin | None = None
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
     roster_id: bytes = b""
+    payers: SignedPayers = msgspec.field(default_factory=dict)
+    decision: Decision | None = None  # Of an attempt in doubt. It proves the site's later commit.
 
     @property
     def definitions(self) -> tuple[bytes, ...]:
@@ -149,6 +156,10 @@ class Resume(Message, frozen=True, tag=9):
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
     # These keep their votes, and other closed attempts are refunded. With `None`, all keep them.
     superseded_attempts: tuple[int, ...] | None = None
+    rollback_id: bytes | None = None  # The coordinator's, when `open_attempts` were read.
+    # Like `expected_charged`, for the approvals.
+    expected_roster_ids: tuple[bytes, ...] = ()
+    expected_schema_counts: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
@@ -166,6 +177,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
+    max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -177,6 +189,7 @@ class ReplaceKeys(Message, frozen=True, tag=21):
 StewardCommand = (
     CreateDataset
     | PinRoster
+    | PinTransitionalRoster
     | ApproveSchemas
     | SetBudget
     | UpdatePolicy
@@ -268,6 +281,8 @@ class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     floor: int = 0
     payer: str = ""  # Only in logs of version 0.6.0.
     is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
+    is_reopened: bool = False  # See `Abort.reopened_attempts`.
+    payers: SignedPayers = msgspec.field(default_factory=dict)
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt
@@ -334,6 +349,12 @@ class RecordHour(Entry, frozen=True, tag=51):
     """The leader has measured another hour on its monotonic clock."""
 
 
+class PinOfferedRoster(Entry, frozen=True, tag=83):
+    """It has no effect unless the standing approval covers `roster`."""
+
+    roster: Roster
+
+
 class UnpinRosters(Entry, frozen=True, tag=8):
     dataset: str
     below_version: int
@@ -363,6 +384,7 @@ AnyEntry = (
     | ConfirmEvent
     | CheckCoordinator
     | RecordHour
+    | PinOfferedRoster
     | UnpinRosters
     | RaiseSparseFloor
 )

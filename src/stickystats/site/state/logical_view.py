@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 from stickystats.consensus.comparison import LogicalView
 from stickystats.site.state.audit import AUDIT_PREFIX
-from stickystats.site.state.ledger import DRAW_PREFIX, VALUES_PREFIX, Ledger
+from stickystats.site.state.draws import DRAW_PREFIX, VALUES_PREFIX
+from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import SiteState
 

@@ -1,5 +1,7 @@
 """A site's replicated state machine: decodes each committed entry and applies it."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
@@ -9,15 +11,15 @@ from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView, LogPo
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
-from stickystats.site.state.administration import Administration
 from stickystats.site.state.audit import AuditEvent, AuditTrail
-from stickystats.site.state.calls import StewardCalls
 from stickystats.site.state.drift import record_source_check
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import SiteState
 from stickystats.site.state.networks import UsedNetworks
-from stickystats.site.state.proofs import Proofs
+from stickystats.site.state.recovery.proofs import Proofs
 from stickystats.site.state.rosters import read_roster
+from stickystats.site.state.steward.administration import Administration
+from stickystats.site.state.steward.calls import StewardCalls
 
 
 class NoiseKeyMismatch(Exception):
@@ -63,22 +65,9 @@ class SiteMachine:
         match entry:
             case commands.AttemptBatch():
                 if self._accept_log_position(entry.log_position):
-                    for item in entry.entries:
-                        self.apply(item)
-            case commands.AttemptEntry() if not self.is_serving:
-                pass
-            case commands.PrepareAttempt():
-                if entry.network_snapshot:
-                    self.networks.record_network(entry.network_snapshot)
-                dataset = state.datasets[entry.dataset]
-                if entry.is_repeat:
-                    self.administration.restoration.repeat_release(dataset, entry)
-                else:
-                    self.ledger.prepare(dataset, entry)
-            case commands.CommitAttempt():
-                self.ledger.commit(state.datasets[entry.dataset], entry)
-            case commands.AbortAttempt():
-                self.ledger.abort(entry)
+                    self._apply_attempts(entry.entries)
+            case commands.PrepareAttempt() | commands.CommitAttempt() | commands.AbortAttempt():
+                self._apply_attempts([entry])
             case commands.StewardAction(call=commands.StewardCall() as call):
                 if self.calls.is_next_call(call):
                     self.calls.record_outcome(call, self.apply(replace(entry, call=None)) or "")
@@ -99,6 +88,7 @@ class SiteMachine:
                 self.administration.restoration.record_restore(entry)
             case commands.RecordColdStart() if state.key_check_value:
                 state.is_cold_start_unchecked = True
+                self.ledger.doubts.record_cold_start()
             case commands.RecordLogPosition():
                 if self._accept_log_position(
                     entry.log_position, entry.replaced_position, entry.open_attempts
@@ -114,6 +104,8 @@ class SiteMachine:
             case commands.RecordHour():
                 for dataset in state.datasets.values():
                     dataset.measured_hours += 1
+            case commands.PinOfferedRoster() if self.is_serving:
+                self.administration.pin_offered_roster(entry.roster)
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
             case commands.AdoptRules() if entry.rules_version > state.rules_version:
@@ -131,6 +123,26 @@ class SiteMachine:
                 state.rules_version = entry.rules_version
         return None
 
+    def _apply_attempts(self, entries: Iterable[commands.AnyAttemptEntry]) -> None:
+        state, ledger, is_serving = self.state, self.ledger, self.is_serving
+        for entry in entries:
+            state.time_ms = entry.time_ms
+            if not is_serving:
+                continue
+            if type(entry) is commands.PrepareAttempt:
+                if entry.network_snapshot:
+                    self.networks.record_network(entry.network_snapshot)
+                dataset = state.datasets[entry.dataset]
+                if entry.is_repeat:
+                    self.administration.restoration.repeat_release(dataset, entry)
+                else:
+                    ledger.prepare(dataset, entry)
+            elif type(entry) is commands.CommitAttempt:
+                ledger.commit(state.datasets[entry.dataset], entry)
+            else:
+                assert isinstance(entry, commands.AbortAttempt)
+                ledger.abort(entry)
+
     def _accept_log_position(
         self,
         position: LogPosition | None,
@@ -143,7 +155,7 @@ class SiteMachine:
         if self.state.is_new_position(position):
             previous, self.state.log_position = self.state.log_position, position
             if position and position.epoch != (previous.epoch if previous else 0):
-                self.ledger.start_epoch(open_attempts)
+                self.ledger.doubts.start_epoch(open_attempts)
         return True
 
     def _check_noise_key(self) -> None:

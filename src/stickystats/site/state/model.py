@@ -14,6 +14,7 @@ from stickystats.protocol.messages import (
     Policy,
     Position,
     Refusal,
+    SignedPayers,
     SnapshotView,
     SparseFloor,
 )
@@ -39,7 +40,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     # A restore bound it to this schema, which the steward has not approved again.
     # Until that approval, `schema_version` is 0.
     missing_schema_digest: bytes = b""
-    missing_tables: tuple[str, ...] = ()  # The event tables that its export lacks.
+    missing_inputs: tuple[str, ...] = ()  # Each "table" or "table.column" that its export lacks.
 
 
 class Attempt(msgspec.Struct, forbid_unknown_fields=True):
@@ -56,6 +57,7 @@ class Attempt(msgspec.Struct, forbid_unknown_fields=True):
     is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
     commit_sequence: int = 0  # Of the audit event with its `Decision`, if it has one.
+    vote_sequence: int = 0  # Of the audit event with its vote. Versions up to 0.6.0 stored none.
 
 
 class SpendingTime(NamedTuple):
@@ -114,6 +116,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
     in_doubt_releases: dict[int, bytes] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
+    in_doubt_payers: dict[int, SignedPayers] = {}  # For `in_doubt_draws`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -214,7 +217,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
                     item.binding,
                     item.is_retired,
                     missing_schema_digest=item.missing_schema_digest,
-                    missing_tables=item.missing_tables,
+                    missing_inputs=item.missing_inputs,
                 )
                 for name, item in self.snapshots.items()
             },
@@ -250,6 +253,9 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
+    cold_start_sequence: int = 0  # Old disks can have lost the commit of any vote up to this one.
+    # Those that were open at an epoch while the site was stopped, for a `Resume` from before it.
+    epoch_attempts: tuple[int, ...] | None = None
 
     def is_fenced(
         self, position: LogPosition | None, replaced_position: LogPosition | None = None

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Policy, Refusal
+from stickystats.protocol.messages import ABORTED, Policy, Refusal
 from stickystats.protocol.policy import (
     check_draws,
     check_period_cap,
@@ -16,6 +16,7 @@ from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.spending import get_period_spending
 
+ABORTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted")
 DRIFT_REFUSAL = Refusal(
     "data_drift",
     "the source files of the current snapshot changed; "
@@ -38,14 +39,19 @@ EXCEEDED_TOTAL_REFUSAL = Refusal(
     "budget_exceeded", "the charges and reservations that a restore added exceed the total"
 )
 UNPINNED_ROSTER_REFUSAL = Refusal("site_policy", "the steward has not approved this roster")
+REPLACED_ROSTER_REFUSAL = Refusal(
+    "site_policy",
+    "a later roster has replaced this one; if a rollback of the coordinator lost that change, "
+    "the operator must repeat it, as `network repair` describes",
+)
 
 
 def check_policy(
-    dataset: Dataset, entry: PrepareAttempt, added_cost: int, day: int
+    dataset: Dataset, entry: PrepareAttempt, added_cost: int, day: int, rules_version: int
 ) -> Refusal | None:
     """Check the steward's limits. `added_cost` covers the draws not yet reserved or charged."""
     policy, unit = dataset.policy, dataset.unit
-    refusal = check_requester(policy, entry.analyst, entry.purpose)
+    refusal = check_requester(policy, entry.analyst, entry.purpose, rules_version)
     refusal = refusal or check_draws(policy, unit, entry.draws)
     if refusal is not None or policy.period_cap is None:
         return refusal

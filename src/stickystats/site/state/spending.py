@@ -13,6 +13,7 @@ from stickystats.site.state.model import Dataset, SpendingTime
 
 SPENDING_HISTORY_DAYS = 366
 MAX_RECORDED_DAY_COUNT = 2 * SPENDING_HISTORY_DAYS
+RATE_PERIOD_DAYS = 30
 HOURS_PER_DAY = 24
 MILLISECONDS_PER_HOUR = 3_600_000
 MAX_CLOCK_SKEW_MS = MILLISECONDS_PER_HOUR  # Within it, the site's clock alone defines midnight.
@@ -29,6 +30,10 @@ def add_spending(
     spending[day] = spending.get(day, 0) + cost
     if not rules_version:
         return
+    if dataset.spending_times.get(day) == (dataset.measured_hours, latest_day) and (
+        len(spending) <= MAX_RECORDED_DAY_COUNT
+    ):
+        return
     latest_day = max(latest_day, _get_spending_time(dataset, day).latest_day)
     dataset.spending_times[day] = SpendingTime(dataset.measured_hours, latest_day)
     if len(spending) > MAX_RECORDED_DAY_COUNT:
@@ -39,8 +44,20 @@ def add_spending(
 
 def get_period_spending(dataset: Dataset, day: int) -> int:
     """Return what is charged or reserved in the policy's period that ends with `day`."""
-    period_days = dataset.policy.period_days
+    return _sum_spending(dataset, day, dataset.policy.period_days)
 
+
+def get_recent_spending(dataset: Dataset, day: int) -> tuple[int, int]:
+    """Return the spending of the last `RATE_PERIOD_DAYS`, and the number of days that it covers.
+
+    The days before the dataset's first spending do not count.
+    """
+    first_day = min((item for item, cost in dataset.spending_by_day.items() if cost), default=day)
+    day_count = max(1, min(RATE_PERIOD_DAYS, day - first_day + 1))
+    return _sum_spending(dataset, day, RATE_PERIOD_DAYS), day_count
+
+
+def _sum_spending(dataset: Dataset, day: int, period_days: int) -> int:
     def is_in_period(time: SpendingTime) -> bool:
         age_hours = dataset.measured_hours - time.measured_hours
         return day - time.latest_day < period_days and age_hours <= period_days * HOURS_PER_DAY

@@ -1,34 +1,76 @@
-"""The life of an attempt and of a draw at a site. The ledger changes either only by these tables.
+"""The life of an attempt at a site. That of a draw is in `draws`.
 
-An attempt holds its draws from its yes vote until it commits or aborts. Several attempts can hold
-one draw. After a rollback, an open attempt that the site may have committed is in doubt: it holds
-its draws too, until it commits or the coordinator says whether its values could be opened.
+A prepare for an attempt without a vote starts a `DrawJob`, which waits for the check of the source
+files, the scan, and any delay for events. If nothing in `VOTE_TRANSITIONS` intervenes, the leader
+then logs the draws, and the ledger votes. From there on the attempt follows `ATTEMPT_TRANSITIONS`.
+It holds its draws from its yes vote until it commits or aborts.
 
-Values leave the site only for a committed attempt, so only while their draw is charged.
+`DOUBT_TRANSITIONS` runs beside that table, and only after a rollback.
 """
 
 from typing import Literal
 
+VoteState = Literal["unvoted", "vote_lost"]
+Obstacle = Literal[
+    "network_unknown",
+    "validation_pending",
+    "predates_restore",
+    "job_incomplete",
+    "protocol_outdated",
+    "store_lost",
+    "events_invalid",
+    "drifted",
+    "codes_undotted",
+]
 AttemptState = Literal["prepared", "committed", "aborted"]
 AttemptEvent = Literal["vote_yes", "vote_no", "commit", "abort"]
-DrawState = Literal["reserved", "charged", "refunded"]
-DrawEvent = Literal["reserve", "charge", "refund"]
+DoubtEvent = Literal[
+    "committed",
+    "abort_with_charge",
+    "abort_with_refund",
+    "closed_without_call",
+    "restored_again",
+    "successor_charged",
+    "successor_in_doubt",
+]
+
+# A postponed vote logs nothing, and the coordinator asks again in another batch.
+_ANY_VOTE: dict[Obstacle, Literal["postponed", "refused"]] = {
+    "network_unknown": "postponed",  # The call has only the digest of the network snapshot.
+    "validation_pending": "postponed",  # A worker process is checking the request.
+    "predates_restore": "postponed",  # The call can lack the signature of a lost yes vote.
+    "job_incomplete": "postponed",  # This replica lacks the store, the vocabulary or a worker.
+    "drifted": "refused",
+    "codes_undotted": "refused",
+}
+VOTE_TRANSITIONS: dict[VoteState, dict[Obstacle, Literal["postponed", "refused"]]] = {
+    "unvoted": _ANY_VOTE
+    | {"protocol_outdated": "refused", "store_lost": "refused", "events_invalid": "refused"},
+    # A rollback lost this site's yes. Other sites may have paid, so it waits instead of refusing.
+    "vote_lost": _ANY_VOTE
+    | {"protocol_outdated": "postponed", "store_lost": "postponed", "events_invalid": "postponed"},
+}
 
 # The coordinator can send any call at any time. An event that is not listed changes nothing.
 ATTEMPT_TRANSITIONS: dict[AttemptState | None, dict[AttemptEvent, AttemptState]] = {
     # A vote is write-once. A no that became a yes would let one coordinator leader commit what an
     # earlier one has aborted elsewhere. An early abort leaves a tombstone against a late prepare.
     None: {"vote_yes": "prepared", "vote_no": "aborted", "abort": "aborted"},
-    "prepared": {"commit": "committed", "abort": "aborted"},
+    "prepared": {"commit": "committed", "abort": "aborted"},  # It has no timeout.
     # Both are final. Otherwise a cheating coordinator could get the values and the refund.
     "committed": {},
     "aborted": {},
 }
 
-DRAW_TRANSITIONS: dict[DrawState, dict[DrawEvent, DrawState]] = {
-    # It costs nothing, and its values are kept for a later yes vote. A new draw starts here too.
-    "refunded": {"reserve": "reserved"},
-    # The first holder to commit charges it. The last holder to abort refunds it.
-    "reserved": {"charge": "charged", "refund": "refunded"},
-    "charged": {},
+# An attempt is in doubt if a rollback may have lost its commit: a restore lists it as decided, or
+# an abort reopens a vote from before a cold start. It holds its draws until one of these events,
+# which charges or refunds them. A successor that is neither charged nor in doubt inherits it.
+DOUBT_TRANSITIONS: dict[DoubtEvent, Literal["charge", "refund"]] = {
+    "committed": "charge",
+    "abort_with_charge": "charge",  # Every other site has charged, so the replies could open.
+    "abort_with_refund": "refund",
+    "closed_without_call": "charge",  # By a floor or an epoch. A refusal would have sent an abort.
+    "restored_again": "refund",  # That restore lists the attempts that are still in doubt.
+    "successor_charged": "charge",
+    "successor_in_doubt": "refund",  # The successor holds the same draws.
 }

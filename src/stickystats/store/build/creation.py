@@ -39,14 +39,20 @@ def create_store(
             layout, fingerprint = replace(layout, events=events_layout), events.fingerprint
         write_layout(layout, output)
     manifest = write_manifest(
-        store_directory, table.schema, row_count, fingerprint, options.limits_row_codes
+        store_directory,
+        table.schema,
+        row_count,
+        fingerprint,
+        options.limits_row_codes,
+        output.table_ranges,
+        options.threads,
     )
-    with path.open("rb") as file:
-        content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
     try:
-        if not output.has_written(content):
+        if not output.has_written(path):
             raise ValueError("it differs from what was written")
         if output.has_spilled:  # No checksum covers those arrays.
+            with path.open("rb") as file:
+                content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
             check_equal_rows(table, Format4Table(content, manifest), row_count, options.threads)
     except (LookupError, ValueError) as error:
         raise OSError(f"{path} failed verification: {error}; check the disk") from error

@@ -31,12 +31,15 @@ class SortedTable(Protocol):
 
     @property
     def partition_rows(self) -> int:
-        """The consecutive positions per partition: a power of two, at most 65,536."""
+        """The consecutive positions per partition: a power of two, at most BLOCK_PATIENTS."""
 
     @property
     def partition_event_counts(self) -> Sequence[int]: ...
     def read_partition(self, index: int) -> EventPartition:
         """Thread-safe and repeatable. Raises OSError."""
+
+    def delete_partition(self, index: int) -> None:
+        """Free its disk space, after its last read."""
 
 
 class EventInput(Protocol):

@@ -26,7 +26,13 @@ ZONE_DTYPE = np.dtype(
 
 
 def assign_key_bits(schema: Schema) -> dict[Column, int]:
-    """Return a mask of the key's bits for the widest scalar column, and for the first two."""
+    """Return a mask of the key's bits for the widest scalar column, and for the first two.
+
+    With event tables there is no key, so all rows are shuffled. Then one more row changes only two
+    blocks of events, where in a sorted store it would change every later one.
+    """
+    if schema.tables:
+        return {}
     columns = [column for column in schema.columns if column.type != "codes"]
     masks = dict.fromkeys([*sorted(columns, key=get_ordinal_count)[-1:], *columns[:2]], 0)
     turns = chain(*zip_longest(*[[column] * get_plane_count(column) for column in masks]))

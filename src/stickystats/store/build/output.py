@@ -1,23 +1,27 @@
 """The file that a store's arrays are written to, and the memory that its build may use."""
 
+import os
 import sys
 import tempfile
 import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
 import numpy.typing as npt
 
-from stickystats.store.disk_space import extend_file
+from stickystats.store.disk_space import claim_space, extend_file
 from stickystats.store.layout import ALIGNMENT_BYTES, Content
 from stickystats.store.options import LoadOptions
 from stickystats.store.parallel import Item, Result, map_in_order
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS
 
 Array = npt.NDArray[Any]
+
+_READ_SIZE_BYTES = 1 << 20
 
 
 class StoreOutput:
@@ -26,6 +30,7 @@ class StoreOutput:
     def __init__(self, file: BinaryIO, work_directory: Path, options: LoadOptions) -> None:
         self.set_chunk_count(0)
         self.size_bytes = 0  # Reserved so far.
+        self.table_ranges: dict[str, range] = {}  # The bytes that only one event table needs.
         self.has_spilled = False  # A temporary array was backed by a file.
         self._checksums: list[tuple[int, int, int]] = []  # Start, stop and CRC-32 of each write.
         self._file = file
@@ -44,8 +49,9 @@ class StoreOutput:
 
     def reserve_bytes(self, size_bytes: int) -> int:
         """Return the aligned offset of `size_bytes` more bytes of the file."""
-        offset = self.size_bytes
-        self.size_bytes += size_bytes + -size_bytes % ALIGNMENT_BYTES
+        with self._file_lock:
+            offset = self.size_bytes
+            self.size_bytes += size_bytes + -size_bytes % ALIGNMENT_BYTES
         return offset
 
     def write_array(self, offset: int, array: Array) -> None:
@@ -56,9 +62,24 @@ class StoreOutput:
             self._file.seek(offset)
             self._file.write(array.data)
 
-    def has_written(self, content: Content) -> bool:
-        """Return whether `content` has every array as it was written."""
-        return all(zlib.crc32(content[start:stop]) == crc for start, stop, crc in self._checksums)
+    def has_written(self, path: Path) -> bool:
+        """Return whether the file has every array as it was written."""
+
+        def has_array(item: tuple[int, int, int]) -> bool:
+            (start, stop, expected), checksum = item, 0
+            for offset in range(start, stop, _READ_SIZE_BYTES):
+                content = os.pread(file.fileno(), min(_READ_SIZE_BYTES, stop - offset), offset)
+                checksum = zlib.crc32(content, checksum)
+            return checksum == expected
+
+        with path.open("rb") as file:  # A mapping would count as this process's memory.
+            return all(list(self.map_items(has_array, self._checksums)))
+
+    def create_temporary_file(self) -> BinaryIO:
+        return tempfile.TemporaryFile(dir=self._work_directory)
+
+    def claim_space(self, size_bytes: int) -> AbstractContextManager[None]:
+        return claim_space(self._work_directory, size_bytes)
 
     def append_array(self, array: Array) -> int:
         offset = self.reserve_bytes(array.nbytes)
@@ -70,7 +91,7 @@ class StoreOutput:
         size_bytes = length * np.dtype(dtype).itemsize
         if size_bytes <= self._options.memory_limit_bytes // 8:
             return np.zeros(length, dtype)
-        with tempfile.TemporaryFile(dir=self._work_directory) as file:
+        with self.create_temporary_file() as file:
             # A write to an unallocated page of a full disk would raise SIGBUS.
             extend_file(file.fileno(), self._work_directory, size_bytes)
             return np.asarray(np.memmap(file, dtype, "r+", shape=length))

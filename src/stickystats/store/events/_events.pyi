@@ -2,25 +2,43 @@ from mmap import mmap
 
 from stickystats.store.build.output import Array
 
+PADDING_BYTES: int
+_Scan = tuple[int | None, Array, Array, Array, int, int]
+
 def pack_values(values: Array, width: int, /) -> bytes:
     """Pack uint64 `values` of `width` bits each, with the padding that the kernel reads."""
 
-def select_runs(runs: Array, bounds: Array, block_count: int, /) -> bytes:
-    """Group `runs[bounds[0]:bounds[1]]`, and so on, by block. Raises ValueError."""
+def get_instruction_sets() -> tuple[str, ...]:
+    """Return those that this CPU supports, fastest first."""
+
+def create_arena() -> object:
+    """Return the owner of the memory that one call of `run_program` at a time can reuse."""
 
 def run_program(
+    arena: object,
+    instruction_set: str,
+    value_bytes: int,
     mapping: mmap,
-    patient_count: int,
-    scans: list[tuple[bytes, Array, int]],
-    concatenations: list[tuple[int, ...]],
-    register_domains: tuple[int, ...],
-    steps: list[tuple[str, tuple[int, ...], tuple[int, ...], object]],
+    block_count: int,
+    domains: list[tuple[_Scan | None, tuple[int, ...], int]],
+    steps: list[tuple[str, int, tuple[int, ...], tuple[int, ...], object]],
+    max_segment_count: int,
     max_batch_bytes: int,
-    next_block: bytearray,
+    dictionary: tuple[Array, list[tuple[tuple[bytes, ...], int]]],
+    padding_bytes: bytes,
+    padding_time_s: float,
+    padding_seed: int,
     /,
-) -> None:
-    """Run without the GIL. Raises ValueError for an invalid program or a damaged `mapping`.
+) -> int:
+    """Run without the GIL, and return the arena's size in bytes.
 
-    A scan is (selected runs, column offsets, column count), and a step is (kernel, registers,
-    parameters, buffer or None). Calls that share `next_block` divide the patients between them.
+    Raises ValueError for an invalid program or a damaged `mapping`.
+
+    `domains` start at number 1, and each is (scan or None, parts or support, most elements per
+    patient). A scan is (search number or None, code starts, runs, column offsets, index number,
+    column count). A step is (kernel, domain, earlier steps, parameters, buffer or search number or
+    None). `dictionary` is (text offsets, searches), and a search is (bounds, random shift).
+
+    The call also spends `padding_time_s` of CPU time on synthetic patients, whose values are the
+    PADDING_BYTES of `padding_bytes`.
     """

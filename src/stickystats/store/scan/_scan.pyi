@@ -26,12 +26,6 @@ CLAMP_ABOVE: int
 def get_kernel_names() -> tuple[str, ...]:
     """Return the kernels that this CPU supports, fastest first."""
 
-def find_codes(mapping: mmap, search: tuple[int, int, list[bytes]], shift: int, /) -> bytes:
-    """`search` is (code_count, text_offsets_offset, keys).
-
-    Return, as a uint32 per key, the number of codes below it.
-    """
-
 def scan_rows(
     kernel_name: str,
     mapping: mmap,

@@ -4,7 +4,6 @@ Apart from file offsets and vocabulary sizes, which it only passes on, a program
 request and the schema alone.
 """
 
-import mmap
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -24,7 +23,7 @@ from stickystats.query.canonical.predicate import (
     Predicate,
     RangeSet,
 )
-from stickystats.query.events.planning.vectors import CodeBounds
+from stickystats.query.events.planning.domains import CodeBounds
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
 from stickystats.query.statistics.work import (
@@ -33,6 +32,7 @@ from stickystats.query.statistics.work import (
     choose_selection_method,
     get_plane_count,
 )
+from stickystats.store.build.output import Array
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_count
 from stickystats.store.layout import Layout
 from stickystats.store.scan import _scan
@@ -51,9 +51,12 @@ from stickystats.store.scan.codes import (
 
 # A costlier release skips no chunk, so that its duration does not magnify the size of a zone.
 MAX_ZONED_WORK = 16_384
+MAX_CACHED_PART_COUNT = 1024
+MAX_CACHED_INTERVAL_COUNT = 128
 _CLAMP_SIDES = (_scan.CLAMP_BELOW, _scan.CLAMP_INSIDE, _scan.CLAMP_ABOVE)
 
 Operand = tuple[object, ...]
+_Part = tuple[Operand, int, bool]  # An instruction's operand, its work and `is_decoded`.
 # An instruction's source, destination, scope and is_union: see Instruction in program.h.
 _Target = tuple[int, int, int | None, bool]
 # The conjuncts that remain to be selected, and the statistics that have them as their `where`.
@@ -87,10 +90,10 @@ class Program:
 
 
 class Planner:
-    """Immutable, so threads share it."""
+    """Threads share it. It caches small selections and aggregations, which requests repeat."""
 
     def __init__(
-        self, schema: Schema, layout: Layout, derived_planes: Mapping[str, mmap.mmap] | None = None
+        self, schema: Schema, layout: Layout, derived_planes: Mapping[str, Array] | None = None
     ) -> None:
         """`derived_planes` has the planes of the columns of `schema` that are not stored."""
         self._schema = schema
@@ -101,6 +104,8 @@ class Planner:
             for name, location in {**layout.planes_offsets, **(derived_planes or {})}.items()
         }
         self._layout = layout
+        self._selections: dict[object, _Part] = {}
+        self._aggregations: dict[object, _Part] = {}
 
     def compile_program(self, releases: Sequence[Sequence[Statistic]]) -> Program:
         """Every statistic must have passed check_statistic."""
@@ -129,7 +134,7 @@ class Planner:
         program.register_count = prologue.register_count
         return program
 
-    def compile_bitmaps(self, bitmaps: Mapping[tuple[str, CodeBounds], mmap.mmap]) -> Program:
+    def compile_bitmaps(self, bitmaps: Mapping[tuple[str, CodeBounds], Array]) -> Program:
         """The program sets the rows that have a code of each column and set in that bitmap."""
         program, register = Program(uses_zones=False), FIRST_FREE_REGISTER
         for (name, bounds), bitmap in bitmaps.items():
@@ -174,19 +179,35 @@ class Planner:
     def _aggregate_rows(
         self, program: Program, statistic: Statistic, offset: int, mask: int, free_register: int
     ) -> None:
-        axes = []
+        for index, axis in enumerate(statistic.axes):
+            if isinstance(axis, CasesAxis):
+                self._assign_cases(program, axis.cases, index, mask, free_register)
+        key = (statistic.kind, statistic.axes, statistic.measure)
+        if (aggregation := self._aggregations.get(key)) is None:
+            aggregation = self._compile_aggregation(statistic)
+            has_cases = any(isinstance(axis, CasesAxis) for axis in statistic.axes)
+            if statistic.cell_count <= MAX_CACHED_INTERVAL_COUNT and not has_cases:
+                _add_to_cache(self._aggregations, key, aggregation)
+        operand, work, is_decoded = aggregation
+        program.work += work
+        target = (mask, mask, mask, False)
+        program.add_instruction(_scan.AGGREGATE, target, (offset, *operand), is_decoded)
+
+    def _compile_aggregation(self, statistic: Statistic) -> _Part:
+        """The operand lacks its first item, the offset in the output."""
+        axes: list[Operand] = []
         stride = cell_count = statistic.cell_count
         for index, axis in enumerate(statistic.axes):
             stride //= axis.cell_count
             if isinstance(axis, CasesAxis):
-                cases_axis = self._assign_cases(program, axis.cases, index, mask, free_register)
-                axes.append((*cases_axis, stride))
+                cells = list(range(len(axis.cases) + 1))
+                axes.append(((index,), len(axis.cases).bit_length(), None, cells, cells, stride))
                 continue
             edges = axis.edges if isinstance(axis, EdgesAxis) else range(len(axis.values) + 1)
             cells = [NO_CELL, *range(len(edges) - 1), NO_CELL]
             null_cell = len(edges) - 1 if axis.has_null_cell else NO_CELL
             axes.append(self._encode_axis(axis.column, edges, cells, null_cell, stride))
-        operand: Operand = (offset, cell_count, statistic.values_per_cell, axes)
+        operand: Operand = (cell_count, statistic.values_per_cell, axes)
         if measure := statistic.measure:
             edges = (measure.lower, measure.upper + 1)
             operand += (
@@ -194,9 +215,17 @@ class Planner:
                 (measure.lower - self._columns[measure.column].minimum) % 2**64,
                 measure.upper - measure.lower,
             )
-        work, is_decoded = choose_aggregation_method(statistic, self._schema)
-        program.work += work
-        program.add_instruction(_scan.AGGREGATE, (mask, mask, mask, False), operand, is_decoded)
+        return operand, *choose_aggregation_method(statistic, self._schema)
+
+    def _compile_selection(self, leaf: RangeSet | CategorySet) -> _Part:
+        offset, plane_count, sort_key = self._planes[leaf.column]
+        starts, cells = _get_intervals(self._columns[leaf.column], leaf)
+        axis = (offset, plane_count, sort_key, starts, cells, 1)
+        selection = (axis, *choose_selection_method(plane_count, len(starts) - 1))
+        items = leaf.ranges if isinstance(leaf, RangeSet) else leaf.values
+        if len(items) <= MAX_CACHED_INTERVAL_COUNT:
+            _add_to_cache(self._selections, leaf, selection)
+        return selection
 
     def _assign_cases(
         self,
@@ -205,15 +234,13 @@ class Planner:
         axis_index: int,
         mask: int,
         register: int,
-    ) -> Operand:
-        """Write each row's cell to the case planes, last case first, and return their axis."""
+    ) -> None:
+        """Write each row's cell to the case planes, last case first."""
         plane_count = len(cases).bit_length()
         for index, case in reversed(list(enumerate([*cases, TRUE]))):
             self._select_rows(program, case, (ALL_ROWS_REGISTER, register, mask, False))
             target = (register, register, mask, False)
             program.add_instruction(_scan.ASSIGN_CASE, target, ((axis_index,), plane_count, index))
-        cells = list(range(len(cases) + 1))
-        return (axis_index,), plane_count, None, cells, cells
 
     def _encode_axis(
         self,
@@ -246,11 +273,9 @@ class Planner:
             other = ALL_ROWS_REGISTER if predicate.value else NO_ROWS_REGISTER
             program.add_instruction(_scan.SELECT_REGISTER, target, other)
         elif not isinstance(predicate, Compound):
-            offset, plane_count, sort_key = self._planes[predicate.column]
-            starts, cells = _get_intervals(self._columns[predicate.column], predicate)
-            work, is_decoded = choose_selection_method(plane_count, len(starts) - 1)
+            selection = self._selections.get(predicate) or self._compile_selection(predicate)
+            axis, work, is_decoded = selection
             program.work += work
-            axis = (offset, plane_count, sort_key, starts, cells, 1)
             program.add_instruction(_scan.SELECT_VALUES, target, axis, is_decoded)
         elif isinstance(predicate, Or) == is_union:
             for term in predicate.terms:
@@ -261,6 +286,12 @@ class Planner:
             scope = source if scope is None else scope
             self._select_rows(program, predicate, (identity, other, scope, not is_union))
             program.add_instruction(_scan.SELECT_REGISTER, target, other)
+
+
+def _add_to_cache(cache: dict[object, _Part], key: object, part: _Part) -> None:
+    if len(cache) >= MAX_CACHED_PART_COUNT:
+        cache.clear()
+    cache[key] = part
 
 
 def _compile_lookups(

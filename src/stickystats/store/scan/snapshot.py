@@ -6,6 +6,7 @@ import random
 import threading
 import time
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -18,26 +19,29 @@ from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Cost
 from stickystats.query.canonical.predicate import HasCode
-from stickystats.query.events.planning.planner import plan_program
-from stickystats.query.events.planning.vectors import Vector
-from stickystats.query.events.work import get_patient_work
+from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.schema.code_systems import CodeSystem
 from stickystats.query.schema.model import MAX_ROW_CODES, Column, Schema
 from stickystats.query.schema.units import MAX_MAGNITUDE
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic, check_statistic
-from stickystats.store.events.delay import sample_event_delay_s
+from stickystats.store.build.output import Array
+from stickystats.store.events.delay import get_patient_load_time_s
 from stickystats.store.events.evaluation import EventEvaluation
+from stickystats.store.events.plan import EventPlan, plan_release
+from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
     STORE_FORMAT,
     DamagedStore,
+    FilePart,
     Manifest,
     MigrationPending,
     StoreMonitor,
     read_manifest,
 )
 from stickystats.store.scan import _scan
+from stickystats.store.scan.delay import sample_delay_s
 from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner, Program
 from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
 from stickystats.store.scan.undotted_codes import (
@@ -46,16 +50,14 @@ from stickystats.store.scan.undotted_codes import (
     sample_threshold,
 )
 from stickystats.store.source_files import StatSignature, get_stat_signature
-from stickystats.store.verified_file import read_verified_file
+from stickystats.store.table_cache import Segment, TableCache
+from stickystats.store.verified_file import allocate_content
 
 KERNEL_NAME = _scan.get_kernel_names()[0]
 _DELAY_S_PER_WORK = 20e-9  # The mean. One chunk takes up to 6 ns per unit of work.
-# The mean is about 150 times the most that one row was measured to add: 61 us with 2,000 codes, and
-# 0.73 ms with 100,000.
-_BASE_CODE_DELAY_S = 8e-3
-_DELAY_S_PER_CODE = 1e-6
-# Of the gamma distributions with one mean, this has the least Fisher information about a shift.
-_CODE_DELAY_SHAPE = 4
+# The most that one row was measured to add: 61 us with 2,000 codes, and 0.73 ms with 100,000.
+_BASE_CODES_TIME_S = 48e-6
+_TIME_S_PER_CODE = 6.85e-9
 
 _Result = TypeVar("_Result")
 
@@ -66,15 +68,21 @@ _random = random.SystemRandom()
 class _MappedFile:
     """A verified copy of the file in anonymous memory. Freed when the last scan of it ends."""
 
-    mapping: mmap.mmap
+    base: Segment
+    tables: dict[str, Segment]  # Each is valid in `mapping` only while it is pinned.
     layout: Layout
     planner: Planner
-    version: int
+    events: EventTables
+    version: int | None  # None until the whole file is verified.
     descriptor: int  # Of the same inode.
-    signature: StatSignature | None = None  # At which the file matched its checksum.
+    signature: StatSignature | None = None  # At which the file, or its loaded parts, were intact.
 
     def __post_init__(self) -> None:
         weakref.finalize(self, os.close, self.descriptor)
+
+    @property
+    def mapping(self) -> mmap.mmap:
+        return self.base.content
 
     def has_signature(self, signature: StatSignature | None) -> bool:
         """Writing, unlinking or replacing the file changes it. This needs no path lookup."""
@@ -83,16 +91,25 @@ class _MappedFile:
         except OSError:
             return False
 
+    def accept_version(self, version: int | None) -> bool:
+        """Return whether this is a copy of `version`. An unchanged file gets its first one."""
+        if self.version is None and version is not None and self.has_signature(self.signature):
+            self.version, self.signature = version, None
+        return version in (None, self.version)
+
 
 class Store:
     """An immutable snapshot. Thread-safe. Only a long scan uses threads besides its caller's."""
 
-    def __init__(self, directory: Path, manifest: Manifest) -> None:
+    def __init__(
+        self, directory: Path, manifest: Manifest, cache: TableCache | None = None
+    ) -> None:
         self.directory = directory
         self.manifest = manifest
         self.fingerprint = manifest.fingerprint
         self._monitor = StoreMonitor(directory, manifest)
         (self._file_name,) = manifest.files
+        self._cache = cache or TableCache()
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
         self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
@@ -107,8 +124,9 @@ class Store:
         self._monitor.verify_files()
 
     def load(self) -> None:
-        """Verify and map the file, so that the first scan need not. Cheap when repeated."""
-        self._map_file(self._monitor.verify_files())
+        """Load the file as far as it fits, so that the first scan need not. Cheap when repeated."""
+        file = self._map_file(self._monitor.verify_files())
+        self._cache.preload_tables(list(file.tables.values()))
 
     def evaluate(self, statistics: Sequence[Statistic]) -> list[npt.NDArray[np.int64]]:
         """Return each statistic's true values, from one pass, without the delay for codes.
@@ -129,17 +147,33 @@ class Store:
         else:
             for statistic in chain.from_iterable(releases):
                 check_statistic(statistic, self.manifest.schema)
-        return self._run_verified(lambda file: self._scan_file(file, releases, hides_row_codes))
+        return self._run_verified(
+            lambda file: self._scan_releases(file, file.planner, releases, hides_row_codes),
+            hides_row_codes,
+        )
 
     def evaluate_events(
         self, release: BoundRelease, is_delayed: bool = True
     ) -> list[npt.NDArray[np.int64]]:
         """As `evaluate`, for a release with derived columns that is bound to the store's schema."""
-        return self._run_verified(lambda file: self._scan_events(file, release, is_delayed))
+        return self.evaluate_plan(plan_release(release, self.manifest.schema), is_delayed)
 
-    def _run_verified(self, scan_file: Callable[[_MappedFile], _Result]) -> _Result:
+    def evaluate_plan(
+        self, plan: EventPlan, is_delayed: bool = True
+    ) -> list[npt.NDArray[np.int64]]:
+        """As `evaluate_events`. `plan` must be for the manifest's schema."""
+        return self._run_verified(
+            lambda file: self._scan_events(file, plan, is_delayed), is_delayed
+        )
+
+    def _run_verified(
+        self, scan_file: Callable[[_MappedFile], _Result], is_delayed: bool
+    ) -> _Result:
         # A mapping was verified at its version, so one check after the scan covers the scan.
-        file = self._file or self._map_file(self._monitor.verify_files())
+        # Each event table is verified as it loads, so a first scan does not wait for all of them.
+        file = self._file or self._map_file(
+            None if self.manifest.schema.tables else self._monitor.verify_files(), is_delayed
+        )
         while True:
             signature = file.signature
             try:
@@ -185,40 +219,53 @@ class Store:
         ((values,),) = self.evaluate_batch([[statistic]], self._equal_schema, hides_row_codes=False)
         return int(values[0])
 
-    def _scan_file(
-        self, file: _MappedFile, releases: Sequence[Sequence[Statistic]], hides_row_codes: bool
+    def _scan_releases(
+        self,
+        file: _MappedFile,
+        planner: Planner,
+        releases: Sequence[Sequence[Statistic]],
+        hides_row_codes: bool,
     ) -> list[list[npt.NDArray[np.int64]]]:
-        program = file.planner.compile_program(releases)
+        """The delays run on this thread, or the next scan's start would show this one's end."""
+        program = planner.compile_program(releases)
         output = self._run_program(file, program)
-        # On this thread, or the start of the next scan would show this one's end.
-        if delay_s := self._sample_scan_delay_s(program, hides_row_codes):
+        values = [[output[part] for part in slices] for slices in program.output_slices]
+        if delay_s := sample_chunk_delay_s(program.work):
             time.sleep(delay_s)
-        return [[output[part] for part in slices] for slices in program.output_slices]
+        if hides_row_codes and program.lookups:
+            manifest = self.manifest
+            limit = manifest.schema.max_row_codes if manifest.limits_row_codes else MAX_ROW_CODES
+            # A fixed end time would show the scan's CPU time in the thread's wake-up latency.
+            time.sleep(sample_delay_s(_BASE_CODES_TIME_S + limit * _TIME_S_PER_CODE))
+        return values
 
     def _scan_events(
-        self, file: _MappedFile, release: BoundRelease, is_delayed: bool
+        self, file: _MappedFile, plan: EventPlan, is_delayed: bool
     ) -> list[npt.NDArray[np.int64]]:
-        stored = self.manifest.schema
-        vectors = plan_program(release.nodes, stored)
-        columns = list(map(release.schema.get_column, release.nodes))
-        schema, planes = self._derive_columns(file, columns, vectors)
-        program = Planner(schema, file.layout, planes).compile_program([release.statistics])
-        output = self._run_program(file, program)
-        if is_delayed:
-            delay_s = sample_event_delay_s(get_patient_work(vectors, stored))
-            time.sleep(delay_s + self._sample_scan_delay_s(program, hides_row_codes=True))
-        return [output[part] for part in program.output_slices[0]]
+        patient_time_s = plan.patient_time_s if is_delayed else 0
+        schema, planes = self._derive_columns(file, plan.columns, plan.program, patient_time_s)
+        planner = Planner(schema, file.layout, planes)
+        return self._scan_releases(file, planner, [plan.statistics], is_delayed)[0]
 
     def _derive_columns(
-        self, file: _MappedFile, columns: list[Column], vectors: list[Vector]
-    ) -> tuple[Schema, dict[str, mmap.mmap]]:
+        self,
+        file: _MappedFile,
+        columns: list[Column],
+        vectors: list[Vector],
+        patient_time_s: float = 0,
+    ) -> tuple[Schema, dict[str, Array]]:
         """Return the store's schema with `columns` added, and their planes."""
-        schema = self.manifest.schema
+        schema, row_count = self.manifest.schema, self.manifest.row_count
         schema = replace(schema, columns=(*schema.columns, *map(_narrow_column, columns)))
-        evaluation = EventEvaluation(file.mapping, file.layout, schema, self.manifest.row_count)
-        return schema, evaluation.compute_planes(
-            vectors, lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps))
-        )
+        evaluation = EventEvaluation(file.mapping, file.layout, file.events, schema, row_count)
+        names = {domain.table for domain in list_domains(vectors)}
+        tables = [table for name, table in file.tables.items() if name in names]
+        with self._cache.pin_tables(tables, is_delayed=patient_time_s > 0):
+            return schema, evaluation.compute_planes(
+                vectors,
+                lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps)),
+                sample_delay_s(patient_time_s),
+            )
 
     def _run_program(self, file: _MappedFile, program: Program) -> Output:
         row_count, window_offset = self.manifest.row_count, sample_window_offset()
@@ -242,31 +289,41 @@ class Store:
 
         return sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
 
-    def _sample_scan_delay_s(self, program: Program, hides_row_codes: bool) -> float:
-        delay_s = sample_delay_s(program.work)
-        if hides_row_codes and program.lookups:
-            manifest = self.manifest
-            limit = manifest.schema.max_row_codes if manifest.limits_row_codes else MAX_ROW_CODES
-            delay_s += sample_code_delay_s(limit)
-        return delay_s
-
-    def _map_file(self, version: int) -> _MappedFile:
+    def _map_file(self, version: int | None, is_delayed: bool = False) -> _MappedFile:
         """Map the file again after any change, since it may have been replaced."""
         if self.manifest.format != STORE_FORMAT:
             raise MigrationPending(f"{self.directory} still has format {self.manifest.format}")
         with self._lock:
-            if self._file is None or self._file.version != version:
+            if self._file is None or not self._file.accept_version(version):
                 path = self.directory / self._file_name
                 self._file = None
-                mapping = read_verified_file(self.directory, self.manifest)
+                tables = _create_segments(path, self.manifest)
                 try:
-                    layout = read_layout(mapping, Layout)
-                    planner = Planner(self.manifest.schema, layout)
+                    signature = get_stat_signature(path.stat()) if version is None else None
+                    self._cache.load_base(base := tables.pop(""), is_delayed)
+                    layout = read_layout(base.content, Layout)
+                    schema, row_count = self.manifest.schema, self.manifest.row_count
+                    planner = Planner(schema, layout)
+                    events = EventTables(base.content, layout.events, schema, row_count)
                     descriptor = os.open(path, os.O_RDONLY)
                 except (OSError, ValueError) as error:
                     raise DamagedStore(f"cannot read {path}: {error}") from error
-                self._file = _MappedFile(mapping, layout, planner, version, descriptor)
+                self._file = _MappedFile(
+                    base, tables, layout, planner, events, version, descriptor, signature
+                )
             return self._file
+
+
+def _create_segments(path: Path, manifest: Manifest) -> dict[str, Segment]:
+    """Return a segment per event table, and one named "" for the rest. None is loaded."""
+    file, parts = manifest.files[path.name], defaultdict[str, list[FilePart]](list)
+    for part in file.list_parts():
+        parts[part.table].append(part)
+    content = allocate_content(file.size_bytes)
+    return {
+        name: Segment(path, content, items, get_patient_load_time_s(manifest.schema, name))
+        for name, items in parts.items()
+    }
 
 
 def _narrow_column(column: Column) -> Column:
@@ -286,7 +343,7 @@ def sample_shift() -> int:
     return _random.getrandbits(64)
 
 
-def sample_delay_s(work: int) -> float:
+def sample_chunk_delay_s(work: int) -> float:
     """Return a delay that hides whether a scan read one more chunk, which one row can cause.
 
     With less work, a chunk takes under 0.1 ms, and ordinary jitter hides it.
@@ -294,12 +351,6 @@ def sample_delay_s(work: int) -> float:
     return _random.expovariate(1) * work * _DELAY_S_PER_WORK if work > MAX_ZONED_WORK else 0
 
 
-def sample_code_delay_s(max_row_codes: int) -> float:
-    """Return a delay that hides the time to read the postings of a row with `max_row_codes`."""
-    mean_s = _BASE_CODE_DELAY_S + max_row_codes * _DELAY_S_PER_CODE
-    return _random.gammavariate(_CODE_DELAY_SHAPE, mean_s / _CODE_DELAY_SHAPE)
-
-
-def open_store(directory: Path) -> Store:
+def open_store(directory: Path, cache: TableCache | None = None) -> Store:
     """Read the manifest only. The first evaluation verifies the checksums and maps the rows."""
-    return Store(directory, read_manifest(directory))
+    return Store(directory, read_manifest(directory), cache)

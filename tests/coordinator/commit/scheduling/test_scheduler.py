@@ -53,7 +53,7 @@ def test_window_bounds_the_vote_signatures_that_a_new_leader_sends(site_count):
     queue, signatures = Queue(site_count), bytes(site_count * VOTE_SIGNATURE_BYTES)
     for _ in range(limits.MAX_ACTIVE_ATTEMPTS):
         request = queue.add("ana")
-        request.vote_signatures[request.attempt] = signatures
+        request.votes.signatures[request.attempt] = signatures
     sent_bytes = len(queue.start_all()[1:]) * site_count * len(signatures)
     assert 0 < sent_bytes <= limits.MAX_ACTIVE_BYTES
 
@@ -138,3 +138,11 @@ def test_thousand_sites_have_room_for_three_seconds_of_light_attempts():
     queue = Queue(1000)
     requests = [queue.add("ana", 150) for _ in range(300)]
     assert queue.start_all() == requests
+
+
+def test_attempts_with_events_have_their_own_limits():
+    queue, definition = Queue(), b'{"kind":"count","events":{}}'
+    flood = [queue.add("ana", definition=definition) for _ in range(50)]
+    others = [queue.add("ana", HEAVY), queue.add("ben", definition=definition)]
+    started = queue.start_all()
+    assert started == [flood[0], *others, *flood[1 : limits.MAX_ANALYST_EVENT_ATTEMPTS]]

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import Commit
+from stickystats.site.state.commands import PinRoster
 from stickystats.site.state.ledger import Ledger
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
@@ -140,18 +141,45 @@ def test_signed_commit_at_one_site_costs_quota(coordinator):
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
 
 
-def test_abandoned_pooled_release_costs_no_quota():
-    coordinator = create_pooled_coordinator()
-    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, "site-c"):
+def abandon_pooled_release(coordinator):
+    """Return the id of a release that site-a and site-b have committed, and site-c has not."""
+    with coordinator.withhold_calls(Commit, "site-c"):
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()
         coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
         coordinator.approve_offers()
         roster_id = coordinator.dataset.proposed_roster_id
         coordinator.apply_command(commands.AbandonReleases(DATASET, roster_id, (release_id,)))
-        assert coordinator.sites["site-a"].dataset.charged
+    assert coordinator.sites["site-a"].dataset.charged
+    return release_id
+
+
+def test_abandoned_pooled_release_costs_no_quota():
+    coordinator = create_pooled_coordinator()
+    with coordinator.roll_back_on_exit():
+        release_id = abandon_pooled_release(coordinator)
     assert_recovered(coordinator, {release_id: None})
     assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+
+
+@pytest.mark.parametrize("uncommitted_sites", [(), SITE_NAMES[:2]])
+def test_second_attempt_of_an_abandoned_release_pays_only_where_it_was_first(uncommitted_sites):
+    coordinator = create_pooled_coordinator()
+    disks = coordinator.copy_disks()
+    roster = coordinator.machine.archive.get_roster(coordinator.dataset.roster_id)
+    release_id = abandon_pooled_release(coordinator)
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    for name in SITE_NAMES[:2]:
+        coordinator.sites[name].submit(PinRoster(DATASET, roster))
+    coordinator.settle_messages()
+    with coordinator.withhold_calls(Commit, *uncommitted_sites):
+        assert admit_count(coordinator, "pooled") == release_id
+        coordinator.settle_messages()
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    charges = coordinator.machine.archive.get_quota_charges(ADMINISTRATOR, DATASET)
+    assert [site for site, amount in charges.items() if amount] == ["site-c"]
 
 
 def test_pending_release_leaves_no_quota_reserved(coordinator):
@@ -176,3 +204,19 @@ def test_repair_leaves_the_quota_of_a_restored_sites_open_attempt_to_its_commit(
     finish_repair(coordinator)
     assert coordinator.read_document(release_id)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+@pytest.mark.parametrize("second_commit_sites", [SITE_NAMES, SITE_NAMES[1:]])
+def test_two_lost_attempts_of_one_release_keep_their_own_payers(coordinator, second_commit_sites):
+    """The first attempt charges only site-a, and the second only the other sites."""
+    disks = coordinator.copy_disks()
+    with coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
+        release_id = request_as(coordinator, "ada", FIRST)
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    with coordinator.withhold_calls(Commit, *set(SITE_NAMES).difference(second_commit_sites)):
+        assert request_as(coordinator, "ben", FIRST) == release_id
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]

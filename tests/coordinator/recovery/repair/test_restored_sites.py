@@ -12,7 +12,7 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import ReleaseOrigin
 from stickystats.site.state import commands as site_commands
 from stickystats.site.state.model import MILLISECONDS_PER_DAY
-from stickystats.site.state.policy_update import update_policy
+from stickystats.site.state.steward.policy_update import update_policy
 from tests.coordinator.state.registry.test_schemas import (
     create_schema,
     extend_schema,

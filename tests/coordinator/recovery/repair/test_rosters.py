@@ -52,6 +52,16 @@ def test_lost_drop_is_listed_until_the_operator_repeats_it(coordinator):
     assert publish_documents(coordinator, [FIRST]) == documents
 
 
+def test_refusal_after_a_lost_drop_names_the_remedy(coordinator):
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    refusal = coordinator.machine.get_release(coordinator.request_release(FIRST)).refusal
+    assert "the operator must repeat it" in refusal.detail and "approved" not in refusal.detail
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+    publish_documents(coordinator, [FIRST])
+
+
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdrawn):
     with coordinator.roll_back_on_exit():
@@ -184,6 +194,6 @@ def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
             coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
             coordinator.approve_offers()
         release_id = coordinator.machine.get_release(old_id).release_id
-        assert coordinator.machine.admission.is_inherited(release_id, (2, 3))
+        assert coordinator.machine.admission.checks.is_inherited(release_id, (2, 3))
     finish_repair(coordinator)
-    assert coordinator.machine.admission.is_inherited(release_id, (2, 3))
+    assert coordinator.machine.admission.checks.is_inherited(release_id, (2, 3))

@@ -7,7 +7,7 @@ from stickystats.coordinator.recovery.repair.scheduler import MAX_PENDING_REQUES
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Commit
 from stickystats.protocol.repair_messages import RepairReport
-from stickystats.protocol.seal import InvalidReply
+from stickystats.protocol.signed_values import InvalidReply
 from stickystats.site.commit.repair_queries import HistoryReader
 from tests.simulation import direct
 from tests.simulation.fixtures import PROBE_QUERIES

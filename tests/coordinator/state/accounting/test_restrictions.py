@@ -10,14 +10,15 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.api.endpoints import releases
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission import command_checks
 from stickystats.coordinator.state.admission import requests as admission
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.errors import TooLarge
 from stickystats.query.identity import get_draw_id, get_statistic_id
-from stickystats.site.commit import requests, restrictions
-from stickystats.site.commit.checks import MAX_INLINE_CHECKS_PER_FLUSH
+from stickystats.site.commit.votes import requests, restrictions
+from stickystats.site.commit.votes.checks import MAX_INLINE_CHECKS_PER_FLUSH
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge, RestoreReleases
 from stickystats.steward.reconciliation import compare_ledgers
 from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
@@ -155,7 +156,8 @@ def test_repeat_of_a_saved_release_hashes_no_definition(coordinator, monkeypatch
     publish_values(coordinator, "abc", "site-a")
     release_id = coordinator.apply_command(build_command(coordinator, NOT_A)).release_id
     command, parsed = build_command(coordinator, NOT_A), Mock(get_release_id=lambda _: release_id)
-    monkeypatch.setattr(admission, "get_statistic_id", Mock(side_effect=AssertionError))
+    for module in (command_checks, admission):
+        monkeypatch.setattr(module, "get_statistic_id", Mock(side_effect=AssertionError))
     find_saved_release = releases.ReleaseHandlers._find_saved_release
     assert find_saved_release(Mock(_backend=coordinator), command, parsed) == release_id
 

@@ -143,7 +143,7 @@ def test_abandoned_pooled_releases_cost_no_quota(log):
     log.submit_command(
         commands.AbandonReleases(DATASET, log.dataset.proposed_roster_id, tuple(log.requests))
     )
-    assert requests[1].earlier_payers
+    assert requests[1].votes.earlier_payers
     for request in reversed(requests):
         log.apply_entry(
             commands.Refuse(request.release_id, request.attempt, {}, request.withdrawal, SITES[:2])

@@ -87,6 +87,18 @@ def test_remaining_requester_pays(log, caller, payer):
     assert (get_quota_usage(log, caller), get_quota_usage(log, payer)) == ((0, 0), (1, 0))
 
 
+@pytest.mark.parametrize(("caller", "other"), [("ana", "ben"), ("ben", "ana")])
+def test_cancellation_of_a_shared_release_frees_only_the_callers_key(log, caller, other):
+    for analyst in ("ana", "ben"):
+        release_id = log.admit_names(["a"], analyst, idempotency_key="key").release_id
+    cancel_release(log, release_id, caller)
+    assert log.admit_names(["b"], caller, idempotency_key="key").refusal is None
+    outcome = log.admit_names(["b"], other, idempotency_key="key")
+    assert outcome.refusal.code == "idempotency_conflict"
+    cancel_release(log, release_id, other)
+    assert log.admit_names(["b"], other, idempotency_key="key").refusal is None
+
+
 def test_administrator_cancels_every_request(log):
     release_id = admit_shared_request(log)
     assert cancel_release(log, release_id, ADMINISTRATOR) is None

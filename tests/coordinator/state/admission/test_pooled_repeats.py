@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.query.errors import InvalidRequest
 from tests.support.coordinator_log import DATASET, CoordinatorLog, build_admit_command
 

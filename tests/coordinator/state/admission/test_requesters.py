@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.admission import open_requests
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import RefusedRelease, Saved
 from stickystats.coordinator.state.commands import CreateAnalyst, Refuse
@@ -28,7 +29,7 @@ def run_shared_request(requesters, **policy):
         coordinator.submit(CreateAnalyst(analyst, analyst.encode()))
         command = replace(create_admit_command(analyst, PROBE_QUERIES[:1]), purpose=purpose)
         release_id = coordinator.submit(command).release_id
-        assert coordinator.application.machine.admission.queue.list_requests(analyst)
+        assert coordinator.application.machine.admission.queue.list_release_ids(analyst)
     coordinator.sites["site-a"].submit(UpdatePolicy(DATASET, **policy))
     for _ in range(8):
         coordinator.exchange_messages(500)
@@ -118,7 +119,9 @@ def test_any_number_of_keys_is_bound_until_a_refusal(log):
 
 
 @pytest.mark.parametrize("size_bytes", [1, 800_000])
-def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes):
+def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes, monkeypatch):
+    monkeypatch.setattr(open_requests, "SHARED_CAPACITY", open_requests.Capacity(6144, 64 * 2**20))
+    count_requests = log.machine.admission.queue.count_requests
     names = [f"analyst-{index}" for index in range(20)]
     for name in names:
         log.create_analyst(name)
@@ -126,10 +129,10 @@ def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes):
     for name in names:
         refusal = None
         while refusal is None:
-            refusal = log.admit_names([f"{len(log.requests):0{size_bytes}}"], name).refusal
+            refusal = log.admit_names([f"{count_requests():0{size_bytes}}"], name).refusal
         codes.append(refusal.code)
     assert codes[0] == "rate_limited"
-    assert len(log.requests) >= (6144 if size_bytes == 1 else 75)
+    assert count_requests() >= (6144 if size_bytes == 1 else 75)
     for name in ("ada", ADMINISTRATOR):
         assert log.admit_names([name], name).refusal is None
 

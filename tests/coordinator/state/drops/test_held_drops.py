@@ -47,7 +47,7 @@ class DroppingCoordinator(RestorableCoordinator):
         self.discard_commit_replies()
         self.release_id = self.admit_count("0.005")
         self.advance_time(2000)
-        assert self.machine.get_release(self.release_id).vote_signatures
+        assert self.machine.get_release(self.release_id).votes.signatures
         self.expected_accounts = self.get_site_accounts()
         if is_proposal_repeated:
             self.submit(proposal)

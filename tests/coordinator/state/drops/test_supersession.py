@@ -87,7 +87,7 @@ def test_votes_that_are_logged_after_the_drop_decide_no_pooled_attempt(log, back
     request = log.requests[log.admit_count(FEMALE, output="pooled").release_id]
     log.change_roster(SITES[:2])
     log.decide_release(request.release_id)
-    assert request.withdrawal and not request.is_decided and not request.vote_signatures
+    assert request.withdrawal and not request.is_decided and not request.votes.signatures
 
 
 def test_second_drop_ends_the_abort_that_waits_for_its_site(log):

@@ -3,7 +3,8 @@
 import { callApi, fetchJson } from "../api/calls.js";
 import { adoptToken } from "../api/session.js";
 import { createHint } from "../ui/dom.js";
-import { confirmChange } from "./changes.js";
+import { createField, createInput, FieldError } from "../ui/fields.js";
+import { confirmChange, locateError } from "./changes.js";
 import { createQuotaField, DEFAULT_QUOTA, describeDefaultQuota, editQuota } from "./quotas.js";
 import { createExpiryField, removeToken, showToken } from "./tokens.js";
 
@@ -39,6 +40,26 @@ export function changeDefaultQuota(dataset, pageSignal) {
   return editQuota(dialog, `Saved the default quota for ${dataset.name}.`);
 }
 
+export function changeDefaultMargin({ name, default_margin: current }, pageSignal) {
+  const value = !current.is_automatic && current.margin;
+  const input = createInput({ size: 10, placeholder: "Automatic", inputmode: "numeric", value });
+  const hint = "Leave the field empty for the finest at which the default quota buys 100 counts.";
+  const dialog = {
+    title: "Default margin",
+    content: [createField(`Margin of a count in ${name} (±)`, input), createHint(hint)],
+    acceptText: "Save",
+    onAccept: async (signal) => {
+      const text = input.value.trim();
+      if (!/^([1-9]\d*)?$/.test(text)) throw new FieldError(input, "Enter a whole number from 1.");
+      const options = { method: "PUT", body: { margin: text ? Number(text) : null }, signal };
+      const path = `/v1/datasets/${encodeURIComponent(name)}/default-margin`;
+      await callApi(path, options).catch((error) => Promise.reject(locateError(error, input)));
+    },
+    signal: pageSignal,
+  };
+  return confirmChange(dialog, `Saved the default margin for ${name}.`);
+}
+
 export function replaceToken({ name, token_expires_at }, isCaller, pageSignal) {
   const expiry = createExpiryField(token_expires_at);
   const dialog = {
@@ -56,10 +77,13 @@ export function replaceToken({ name, token_expires_at }, isCaller, pageSignal) {
   return confirmChange(dialog, `Replaced the token of ${name}.`);
 }
 
-export function revokeToken({ name }, pageSignal) {
+export function revokeToken({ name, identity }, pageSignal) {
   const dialog = {
     title: `Revoke the token of ${name}`,
-    content: createHint("It will stop working at once."),
+    content: createHint(
+      "It will stop working at once.",
+      identity && " So will single sign-on, until you issue a new token.",
+    ),
     acceptText: "Revoke token",
     onAccept: async (signal) => {
       await callApi(getPath(name, "token"), { method: "DELETE", signal });

@@ -1,7 +1,15 @@
 // The dialog in which an administrator confirms a change.
 
+import { formatSentence } from "../request/messages.js";
 import { showDialog } from "../ui/dialog.js";
+import { FieldError } from "../ui/fields.js";
 import { showPersistentWarning } from "../ui/warnings.js";
+
+/** Returns a FieldError at `control` if the API has refused a value, or else `error`. */
+export function locateError(error, control) {
+  if (error.code !== "invalid_request" || !control) return error;
+  return new FieldError(control, formatSentence(error.message.replace(/^quota of .*?: /, "")));
+}
 
 /**
  * As `showDialog`, where `onAccept` sends the change. Resolves to `successMessage`, to a warning if

@@ -2,13 +2,22 @@
 
 import { fetchJson } from "../api/calls.js";
 import { createElement } from "../ui/dom.js";
-import { createField, createForm, createInput, createSelect } from "../ui/fields.js";
+import {
+  createField,
+  createForm,
+  createInput,
+  createSelect,
+  FieldError,
+  readFields,
+} from "../ui/fields.js";
 import { showPersistentWarning } from "../ui/warnings.js";
+import { locateError } from "./changes.js";
 import { createQuotaField, DEFAULT_QUOTA, describeDefaultQuota } from "./quotas.js";
 import { createExpiryField, showToken } from "./tokens.js";
 
 export function createCreationForm(onCreation) {
-  const name = createInput({ required: true, maxlength: 100 });
+  const name = createInput({ "aria-required": "true", maxlength: 100 });
+  let usedNames = new Set();
   const role = createSelect(["Analyst", "Administrator"], {
     oninput: () => (quotaRows.hidden = role.value === "Administrator"),
   });
@@ -27,13 +36,36 @@ export function createCreationForm(onCreation) {
     }
   }
 
+  function setAnalysts(analysts) {
+    usedNames = new Set(analysts.map((analyst) => analyst.name));
+  }
+
+  function readName() {
+    const text = name.value.trim();
+    if (!text) throw new FieldError(name, "Enter a name.");
+    if (usedNames.has(text)) throw new FieldError(name, `An analyst named ${text} already exists.`);
+    return text;
+  }
+
+  function findErrorControl({ message }) {
+    const dataset = message.match(/^quota of '(.*?)'/)?.[1];
+    if (dataset) return quotaFields.get(dataset)?.amount;
+    return message.includes("expires_at") ? expiry.input : name;
+  }
+
   async function createAnalyst() {
     const fields = quotaRows.hidden ? [] : [...quotaFields];
+    const quotaReaders = fields.map(([, field]) => field.readQuota);
+    const [newName, expiresAt, ...quotas] = readFields(
+      readName,
+      expiry.readExpiry,
+      ...quotaReaders,
+    );
     const body = {
-      name: name.value.trim(),
+      name: newName,
       is_administrator: role.value === "Administrator",
-      quota: Object.fromEntries(fields.map(([dataset, field]) => [dataset, field.readQuota()])),
-      expires_at: expiry.readExpiry(),
+      quota: Object.fromEntries(fields.map(([dataset], index) => [dataset, quotas[index]])),
+      expires_at: expiresAt,
     };
     try {
       showToken(await fetchJson("/v1/analysts", { method: "POST", body, isRepeatable: false }));
@@ -41,7 +73,7 @@ export function createCreationForm(onCreation) {
       const isAborted = error.name === "AbortError"; // By a sign-out.
       const outcome = isAborted ? "The change was sent, and may still take effect." : error.message;
       if (!element.isConnected) showPersistentWarning(`New analyst ${body.name}: ${outcome}`);
-      throw error;
+      throw locateError(error, findErrorControl(error));
     }
     element.reset();
     quotaRows.hidden = false;
@@ -57,5 +89,5 @@ export function createCreationForm(onCreation) {
     quotaRows,
     createElement("button.primary", {}, "Create"),
   );
-  return { element, setDatasets };
+  return { element, setDatasets, setAnalysts };
 }

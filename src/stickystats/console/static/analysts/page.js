@@ -12,9 +12,11 @@ import {
   refreshChildren,
   setChildren,
 } from "../ui/dom.js";
-import { formatTime } from "../ui/format.js";
+import { explainUnit } from "../ui/explanations.js";
+import { formatCount, formatMargin, formatTime } from "../ui/format.js";
 import { createPager, createTable } from "../ui/tables.js";
 import {
+  changeDefaultMargin,
   changeDefaultQuota,
   changeQuota,
   confirmToken,
@@ -39,6 +41,7 @@ class AnalystsPage {
   #position = { start: 0 };
   #notice = createElement("div.optional");
   #defaults = createElement("div.stack.compact");
+  #margins = createElement("div.stack.compact");
   #list = createElement("div.analysts");
   #creationForm = createCreationForm((name) => this.#finishChange(`Created ${name}.`));
 
@@ -57,6 +60,11 @@ class AnalystsPage {
       this.#notice,
       createCard("All analysts", this.#list),
       createCard("Default quotas", defaultsHint, this.#defaults),
+      createCard(
+        "Default margins",
+        createHint("A new count or histogram starts with this margin."),
+        this.#margins,
+      ),
     ];
   }
 
@@ -81,7 +89,13 @@ class AnalystsPage {
     const defaultRows = datasets.map((dataset) => this.#renderDefaultQuota(dataset));
     this.#creationForm.setDatasets(datasets);
     refreshChildren(this.#list, createPager(analysts, renderPage, this.#position));
-    refreshChildren(this.#defaults, defaultRows);
+    const units = new Set(datasets.map(({ unit }) => unit));
+    refreshChildren(this.#defaults, defaultRows, [...units].map(explainUnit));
+    refreshChildren(
+      this.#margins,
+      datasets.map((dataset) => this.#renderDefaultMargin(dataset)),
+    );
+    this.#creationForm.setAnalysts(analysts);
   }
 
   #finishChange(message) {
@@ -106,6 +120,21 @@ class AnalystsPage {
       isAutomatic && createBadge("1% of the smallest site budget"),
       this.#createAction("Edit default", dataset.name, (signal) =>
         changeDefaultQuota(dataset, signal),
+      ),
+    );
+  }
+
+  #renderDefaultMargin(dataset) {
+    const { margin, is_automatic: isAutomatic, counts_per_quota: count } = dataset.default_margin;
+    return createElement(
+      "div.row.quota",
+      {},
+      createElement("strong", {}, dataset.name),
+      margin === null ? "None until sites have budgets" : formatMargin(margin),
+      isAutomatic && createBadge("Automatic"),
+      count !== null && createHint(`The default quota buys ${formatCount(count, "count")}.`),
+      this.#createAction("Edit margin", dataset.name, (signal) =>
+        changeDefaultMargin(dataset, signal),
       ),
     );
   }
@@ -140,6 +169,7 @@ class AnalystsPage {
     ];
     const token = [
       createBadge(...TOKEN_BADGES[state]),
+      analyst.identity && createHint("Also governs single sign-on"),
       expiry && state !== "revoked" && createHint(`Valid until ${formatTime(expiry)}`),
     ];
     return [name, analyst.is_administrator ? "Administrator" : "Analyst", token, spending, actions];

@@ -60,5 +60,5 @@ export function createExpiryField(expiry) {
     throw new FieldError(input, `${formatTime(time)} has passed. ${advice}`);
   }
 
-  return { element: createField("Token valid through (optional)", input), readExpiry };
+  return { element: createField("Token valid through (optional)", input), input, readExpiry };
 }

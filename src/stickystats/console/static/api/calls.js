@@ -34,13 +34,15 @@ const addSessionSignal = (signal) => AbortSignal.any([getSessionSignal(), signal
 /**
  * Returns {status, blob} from the first replica that is available. A call that is not
  * `isRepeatable` goes to one replica only. A caller that retries a change passes the same `callIds`.
+ * `token` replaces the one of the tab.
  * Throws ApiError, or an AbortError after `signal` aborts or the user signs out.
  */
 export async function callApi(path, options = {}) {
   const { method, body, isRepeatable = true, callIds = createCallIds() } = options;
   const signal = addSessionSignal(options.signal);
-  const token = getToken();
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  const token = options.token ?? getToken();
+  const headers = { "Content-Type": "application/json" };
+  if (token) headers.Authorization = `Bearer ${token}`;
   const request = { method, headers, signal, body: JSON.stringify(body) };
   const detail = isRepeatable
     ? "The coordinator cannot be reached."
@@ -57,7 +59,7 @@ export async function callApi(path, options = {}) {
     if (!error) return response;
     break;
   }
-  if (error.code === "unauthenticated") {
+  if (error.code === "unauthenticated" && token && !options.token) {
     const isCurrent = await isCurrentToken(token);
     signal.throwIfAborted();
     if (!isCurrent) return callApi(path, options);

@@ -34,7 +34,8 @@ export const reportOutage = (error) => announceConnection(error);
 async function fetchBlob(origin, path, options) {
   if (relays.has(origin)) return relays.get(origin)(origin + path, options);
   const response = await fetch(origin + path, options);
-  return { status: response.status, blob: await response.blob() };
+  const missingSites = response.headers.get("Missing-Sites");
+  return { status: response.status, missingSites, blob: await response.blob() };
 }
 
 /** Resolves to whether the replica runs and reaches a quorum. Concurrent calls share a probe. */

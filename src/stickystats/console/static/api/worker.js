@@ -5,7 +5,8 @@ addEventListener("message", async ({ data: { url, options }, ports: [port] }) =>
   port.onmessage = () => controller.abort();
   try {
     const response = await fetch(url, { ...options, signal: controller.signal });
-    port.postMessage({ status: response.status, blob: await response.blob() });
+    const missingSites = response.headers.get("Missing-Sites");
+    port.postMessage({ status: response.status, missingSites, blob: await response.blob() });
   } catch {
     port.postMessage(null);
   }

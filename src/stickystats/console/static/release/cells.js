@@ -21,6 +21,20 @@ export function getDisplayAxes(axes) {
   }));
 }
 
+/** Returns `indexes` in groups, within each of which only axis `seriesAxisIndex` varies. */
+export function groupCells(axes, indexes, seriesAxisIndex) {
+  const stride = axes
+    .slice(seriesAxisIndex + 1)
+    .reduce((count, axis) => count * axis.labels.length, 1);
+  const seriesCount = axes[seriesAxisIndex].labels.length;
+  return indexes
+    .map((cellIndex) => {
+      const seriesIndex = Math.floor(cellIndex / stride) % seriesCount;
+      return { cellIndex, seriesIndex, groupKey: cellIndex - seriesIndex * stride };
+    })
+    .sort((first, second) => first.groupKey - second.groupKey);
+}
+
 function hasWordStart(label, term) {
   for (let index = label.indexOf(term); index >= 0; index = label.indexOf(term, index + 1)) {
     if (!/[\p{L}\p{N}]/u.test(label[index - 1] ?? "")) return true;

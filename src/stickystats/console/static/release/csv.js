@@ -21,16 +21,21 @@ function reserveNames(names, usedNames) {
   });
 }
 
-/** Returns a CSV file with one row per cell: labels, pooled intervals and each site's value. */
-export async function createCsv({ definition, axes, pooled, sites = {} }) {
+/**
+ * Returns a CSV file with one row per cell: labels, pooled intervals and each site's value.
+ * `extraNames` are further fields of a cell that hold an interval.
+ */
+export async function createCsv({ definition, axes, pooled, sites = {} }, extraNames = []) {
   const siteNames = Object.keys(sites);
-  const nestedNames = definition.kind === "variance" ? ["standard_deviation", "mean"] : [];
+  const nestedNames = definition.kind === "variance" ? ["standard_deviation", "mean"] : extraNames;
   const bounds = ["estimate", "low", "high"];
   const nestedTitles = nestedNames.flatMap((name) => bounds.map((bound) => `${name}_${bound}`));
   const usedNames = new Set();
   const valueTitles = reserveNames([...bounds, ...nestedTitles, ...siteNames], usedNames);
   const titles = [...reserveNames(axes.map(getAxisName), usedNames), ...valueTitles];
-  const encodedAxes = axes.map(({ labels }) => ({ labels: labels.map(encodeText) }));
+  const encodedAxes = axes.map(({ column, labels }) => ({
+    labels: labels.map((label) => encodeText(column === null ? (label ?? "otherwise") : label)),
+  }));
   const siteValues = siteNames.map((name) => sites[name].values);
   const encodeRow = (cellIndex) => {
     const cell = pooled[cellIndex];

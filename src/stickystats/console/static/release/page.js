@@ -1,7 +1,9 @@
 // The release page: waits for a pending release, then shows and verifies its document.
 
-import { callApi, retryCall, waitForJson } from "../api/calls.js";
+import { waitForJson } from "../api/calls.js";
+import { listEdgeGaps } from "../request/coverage.js";
 import { convertToDraft, loadDraft, saveDraft } from "../request/drafts.js";
+import { renderNote } from "../request/estimate.js";
 import { showDialog } from "../ui/dialog.js";
 import {
   createBadge,
@@ -14,61 +16,50 @@ import {
   downloadFile,
   setChildren,
 } from "../ui/dom.js";
+import { describeClamp, explainUnit } from "../ui/explanations.js";
 import { formatCount, formatId } from "../ui/format.js";
+import { createAttritionCsv, hasAttrition } from "./attrition.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
+import { nameDerivedColumns } from "./names.js";
+import { findReleaseId, waitForDocument } from "./pending.js";
 import { createIntervalFetcher } from "./quantity.js";
+import { createRefinement } from "./refinement.js";
+import { convertToMargins, fetchSavedRequest } from "./request.js";
 import { ResultView } from "./result.js";
 import { verifyDocument } from "./verification.js";
 
-const POLL_WAIT_S = 2;
 const REFUSED_STATUS = 409;
 
-/** The view is created once, so that a poll does not take the focus from its button. */
-function createPendingView(releaseId, signal) {
-  const notice = createElement("p.notice", { role: "status" });
-  const outcome = createElement("div");
-  const button = createButton("Cancel request", async () => {
-    button.disabled = true;
-    try {
-      await callApi(`/v1/releases/${releaseId}`, { method: "DELETE", signal });
-      const text = "Your request is cancelled. The release continues only for other analysts.";
-      setChildren(outcome, createHint(text));
-    } catch (error) {
-      button.disabled = false;
-      setChildren(outcome, createError(error));
-    }
+function renderResult(release, index, { description, title }, { dataset, signal }) {
+  const result = nameDerivedColumns(release.statistics[index]);
+  const { definition } = result;
+  const { columns } = dataset.schema;
+  const gaps = listEdgeGaps(definition, columns);
+  const clampNote = definition.column && describeClamp(definition.lower, definition.upper);
+  const source = {
+    result,
+    sites: release.sites,
+    columns,
+    title,
+    notes: [...gaps, clampNote, `Release ${formatId(release.id)}: ${description}`].filter(Boolean),
+    fileName: `release-${formatId(release.id)}-${index + 1}`,
+    fetchIntervals: createIntervalFetcher(release.id, index, signal),
+  };
+  const isAttritionTable = hasAttrition(result) && result.axes.length === 1;
+  const download = createButton("Download CSV", async () => {
+    const csv = await (isAttritionTable ? createAttritionCsv(source) : createCsv(result));
+    downloadFile(`${source.fileName}.csv`, csv);
   });
-  const subtitle = "It finishes even if you close this page.";
-  return { heading: createHeading("Pending release", subtitle, button), notice, outcome };
-}
-
-async function waitForDocument(container, releaseId, signal) {
-  const { heading, notice, outcome } = createPendingView(releaseId, signal);
-  const path = `/v1/releases/${releaseId}?wait=${POLL_WAIT_S}`;
-  for (;;) {
-    const { status, blob } = await retryCall(() => callApi(path, { signal }), signal);
-    if (status === 200) return blob;
-    const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
-    notice.textContent = `Waiting for ${sites}`;
-    if (!container.contains(heading)) setChildren(container, heading, notice, outcome);
-  }
-}
-
-function renderResult(release, index, description, signal) {
-  const result = release.statistics[index];
-  const fileName = `release-${formatId(release.id)}-${index + 1}.csv`;
-  const download = createButton("Download CSV", async () =>
-    downloadFile(fileName, await createCsv(result)),
-  );
   const definitionText = createElement("pre");
   const ontoggle = () => (definitionText.textContent = JSON.stringify(result.definition, null, 1));
-  const fetchIntervals = createIntervalFetcher(release.id, index, signal);
   return createElement(
     "section.card.result",
     {},
     createElement("div.heading", {}, createElement("h2.code", {}, description), download),
-    createDeferred(() => new ResultView({ result, sites: release.sites, fetchIntervals }).render()),
+    gaps.map(renderNote),
+    createDeferred(() => new ResultView(source).render()),
+    clampNote && createHint(clampNote),
     createElement(
       "details",
       { ontoggle },
@@ -93,20 +84,28 @@ async function reopenRelease({ id, dataset }, { caller, signal }) {
     if (!(await showDialog(dialog))) return;
   }
   if (draft?.releaseId !== id) {
-    draft = convertToDraft(await waitForJson(`/v1/releases/${id}/request`, { signal }));
+    draft = convertToDraft(await convertToMargins(await fetchSavedRequest(id, signal), signal));
   }
   saveDraft(caller.name, dataset, { ...draft, releaseId: id });
   location.hash = "#/request";
 }
 
-function renderHeading(release, blob, context) {
+function renderHeading(release, blob, { statistics, cost, date }, context) {
+  const { dataset } = context;
   const shortId = formatId(release.id);
   const output = release.format === POOLED_FORMAT ? ", pooled totals only" : "";
-  const subtitle =
-    `${release.dataset} · ${formatCount(release.sites.length, "site")}${output} · snapshot ` +
-    `${formatId(release.snapshot)} · intervals cover the privacy noise, not sampling error`;
+  const parts = [
+    `Release ${shortId}${date ? ` of ${date}` : ""}`,
+    release.dataset,
+    `${formatCount(release.sites.length, "site")}${output}`,
+    `cost ${dataset.unit} ${cost}`,
+    `snapshot ${formatId(release.snapshot)}`,
+  ];
+  const isOlder = dataset.snapshot !== null && dataset.snapshot !== release.snapshot;
+  const subtitle = [parts.join(" · "), isOlder && [" ", createBadge("Older snapshot", "warning")]];
+  const otherCount = statistics.length - 1;
   const heading = createHeading(
-    `Release ${shortId}`,
+    statistics[0].title + (otherCount ? `, and ${formatCount(otherCount, "other statistic")}` : ""),
     subtitle,
     createButton("Edit as new request", () =>
       reopenRelease(release, context).catch((error) => heading.after(createError(error))),
@@ -132,12 +131,15 @@ function renderVerified({ sites, roster }) {
 
 export async function showRelease(container, context) {
   const { parameter, signal } = context;
-  if (!/^[0-9a-f]{64}$/i.test(parameter)) {
-    throw new Error("A release id has 64 hexadecimal digits.");
+  if (!/^[0-9a-f]{12,64}$/i.test(parameter)) {
+    throw new Error("A release's address has the first 12 to 64 hexadecimal digits of its id.");
   }
-  let blob;
+  if (parameter.length < 64) {
+    return location.replace(`#/releases/${await findReleaseId(parameter, signal)}`);
+  }
+  let blob, missingSites;
   try {
-    blob = await waitForDocument(container, parameter, signal);
+    ({ blob, missingSites } = await waitForDocument(container, context));
   } catch (error) {
     if (error.status !== REFUSED_STATUS) throw error;
     // The operator can abandon a charged release, so the detail of that code states the cost.
@@ -150,7 +152,9 @@ export async function showRelease(container, context) {
   const release = await parseDocument(blob);
   const paths = [`/v1/releases?id=${release.id}`, `/v1/rosters/${release.roster}`];
   const [page, roster] = await Promise.all(paths.map((path) => waitForJson(path, { signal })));
-  const heading = renderHeading(release, blob, context);
+  const [entry] = page.releases;
+  context = { ...context, dataset: context.datasets.find(({ name }) => name === entry.dataset) };
+  const heading = renderHeading(release, blob, entry, context);
   setChildren(container, heading, createHint("Verifying signatures…"));
   let verdict;
   try {
@@ -164,8 +168,16 @@ export async function showRelease(container, context) {
     const text = "Signatures are not verified: that needs HTTPS and a browser with Ed25519.";
     verdict = createElement("p.notice.warning", {}, text);
   }
-  const results = page.releases[0].statistics.map(({ description }, index) =>
-    renderResult(release, index, description, signal),
+  const results = entry.statistics.map((summary, index) =>
+    renderResult(release, index, summary, context),
   );
-  setChildren(container, heading, verdict, results);
+  const notices = missingSites
+    ? [createElement("p.notice.warning", {}, `Missing sites: ${missingSites}`)]
+    : [];
+  const footer = [
+    createHint("Intervals cover the privacy noise, not sampling error."),
+    explainUnit(context.dataset.unit),
+  ];
+  const refinement = createRefinement(release.id, context);
+  setChildren(container, heading, verdict, notices, refinement, results, footer);
 }

@@ -29,7 +29,11 @@ export function getQuantity({ kind, scale = 0 }) {
     const places = getPlaces({ low, high });
     return `${formatNumber(low, places, "floor")} to ${formatNumber(high, places, "ceil")}`;
   };
-  return { ...QUANTITIES[kind], isCount, formatEstimate, formatInterval };
+  const createFigureRow = (label, interval) => {
+    const text = `${formatEstimate(interval)} (${formatInterval(interval)})`;
+    return { ...interval, label, text };
+  };
+  return { ...QUANTITIES[kind], isCount, formatEstimate, formatInterval, createFigureRow };
 }
 
 /** Explains the negative or undefined estimates among `intervals`, if there are any. */

@@ -1,11 +1,13 @@
-// The values of one released statistic. A `source` is {result, sites, fetchIntervals}.
+// The values of one released statistic.
+// A `source` is {result, sites, columns, title, notes, fileName, fetchIntervals}.
 
-import { createChart } from "../ui/chart.js";
+import { createChart, getSeriesColor } from "../ui/chart.js";
 import { createButton, createElement, createHint, createLoader, setChildren } from "../ui/dom.js";
-import { createField, createInput } from "../ui/fields.js";
+import { createField, createInput, createSelect } from "../ui/fields.js";
 import { createNumberColumn, createPager, createTable } from "../ui/tables.js";
 import { hasAttrition, renderAttrition } from "./attrition.js";
-import { findCells, getAxisName, getCellLabels, getDisplayAxes } from "./cells.js";
+import { findCells, getAxisName, getCellLabels, getDisplayAxes, groupCells } from "./cells.js";
+import { createDownloads } from "./downloads.js";
 import { explainValues, getQuantity, INTERVAL_COLUMN } from "./quantity.js";
 import { renderSites } from "./sites.js";
 
@@ -29,11 +31,19 @@ export class ResultView {
     const { result } = this.#source;
     const cellView = createElement("div.cells");
     const filter = createInput({ type: "search", oninput: () => showCells() });
+    const names = this.#axes.map(getAxisName);
+    const options = names.map((name, index) => {
+      const groupNames = names.toSpliced(index, 1).join(" and ");
+      return [index, `${name}, within each ${groupNames}`];
+    });
+    const seriesAxis = createSelect(options, { oninput: () => showCells() });
+    seriesAxis.value = names.length - 1;
     const showCells = () => {
-      const indexes = findCells(this.#axes, filter.value);
+      const axisIndex = Number(seriesAxis.value);
+      const cells = groupCells(this.#axes, findCells(this.#axes, filter.value), axisIndex);
       setChildren(
         cellView,
-        createPager(indexes, (page) => this.#renderCells(page)),
+        createPager(cells, (page) => this.#renderCells(page, axisIndex)),
       );
     };
     showCells();
@@ -43,7 +53,12 @@ export class ResultView {
         createElement("div.attrition", {}, createLoader(renderAttrition(this.#source))),
         createElement("h3", {}, "Cells"),
       ],
-      result.pooled.length >= MIN_FILTERED_CELLS && createField("Filter cells", filter),
+      createElement(
+        "div.row.optional",
+        {},
+        names.length > 1 && createField("Compare", seriesAxis),
+        result.pooled.length >= MIN_FILTERED_CELLS && createField("Filter cells", filter),
+      ),
       cellView,
       this.#siteView,
     ];
@@ -73,8 +88,10 @@ export class ResultView {
     ];
   }
 
-  #renderCells(indexes) {
-    if (!indexes.length) return createHint("No cell matches.");
+  #renderCells(cells, seriesAxisIndex) {
+    if (!cells.length) return createHint("No cell matches.");
+    const indexes = cells.map(({ cellIndex }) => cellIndex);
+    const isGrouped = this.#axes.length > 1;
     const { definition, pooled, sites } = this.#source.result;
     const { title, isCount, formatEstimate, formatInterval } = this.#quantity;
     const hasMean = definition.kind === "variance";
@@ -86,7 +103,10 @@ export class ResultView {
       ...(hasMean ? formatCells(pooled[cellIndex].mean) : []),
       ...formatCells(intervals[rowIndex]),
       ...(sites ? [this.#createSitesButton(cellIndex)] : []),
-      chart.drawPoint(intervals[rowIndex]),
+      chart.drawPoint(
+        intervals[rowIndex],
+        isGrouped ? getSeriesColor(cells[rowIndex].seriesIndex) : "",
+      ),
     ]);
     const columns = [
       ...this.#axes.map(getAxisName),
@@ -96,7 +116,30 @@ export class ResultView {
       ...(sites ? [{ title: "By site", className: "actions" }] : []),
       chart.column,
     ];
-    return [createTable(columns, rows), explainValues(this.#quantity, intervals)];
+    const table = createTable(columns, rows);
+    table.querySelectorAll("tbody tr").forEach((row, index) => {
+      const isFirst = index > 0 && cells[index].groupKey !== cells[index - 1].groupKey;
+      row.classList.toggle("group-start", isFirst);
+    });
+    const coverage =
+      cells.length < pooled.length ? `: ${cells.length} of ${pooled.length} cells` : "";
+    const getRows = () => cells.map((cell) => this.#createFigureRow(cell, seriesAxisIndex));
+    return [
+      table,
+      explainValues(this.#quantity, intervals),
+      createDownloads(this.#source, `${title}${coverage}`, getRows),
+    ];
+  }
+
+  #createFigureRow({ cellIndex, seriesIndex }, seriesAxisIndex) {
+    const labels = getCellLabels(this.#axes, cellIndex);
+    const row = this.#quantity.createFigureRow(
+      labels[seriesAxisIndex],
+      this.#getInterval(cellIndex),
+    );
+    if (labels.length === 1) return row;
+    const parts = labels.map((label, index) => `${getAxisName(this.#axes[index])} ${label}`);
+    return { ...row, seriesIndex, group: parts.toSpliced(seriesAxisIndex, 1).join(", ") };
   }
 
   #createSitesButton(cellIndex) {
@@ -118,7 +161,7 @@ export class ResultView {
     this.#selectedIndex = cellIndex;
     const labels = getCellLabels(this.#axes, cellIndex).join(", ");
     const title = createElement("h3", {}, labels ? `By site: ${labels}` : "By site");
-    const contentPromise = renderSites(this.#source, cellIndex);
+    const contentPromise = renderSites(this.#source, cellIndex, labels);
     setChildren(this.#siteView, title, createLoader(contentPromise));
     return contentPromise;
   }

@@ -4,9 +4,11 @@ import { createChart } from "../ui/chart.js";
 import { createHint } from "../ui/dom.js";
 import { createNumberColumn, createPager, createTable } from "../ui/tables.js";
 import { getCellIntegers, widenIntervals } from "./document.js";
+import { createDownloads } from "./downloads.js";
 import { explainValues, getQuantity, INTERVAL_COLUMN } from "./quantity.js";
 
-export async function renderSites({ result, sites, fetchIntervals }, cellIndex) {
+export async function renderSites(source, cellIndex, labels) {
+  const { result, sites, fetchIntervals } = source;
   const quantity = getQuantity(result.definition);
   const sums = sites.map(({ name }) => getCellIntegers(result.sites[name], cellIndex));
   const intervals = (await fetchIntervals("sites", sums))[quantity.name];
@@ -25,5 +27,8 @@ export async function renderSites({ result, sites, fetchIntervals }, cellIndex) 
       "Each site adds its own noise. Where intervals overlap, noise may explain the difference.",
     ),
     explainValues(quantity, intervals),
+    createDownloads(source, `${quantity.title} by site${labels && ` for ${labels}`}`, () =>
+      sites.map(({ name }, index) => quantity.createFigureRow(name, intervals[index])),
+    ),
   ];
 }

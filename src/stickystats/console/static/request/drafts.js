@@ -20,12 +20,12 @@ export function saveDraft(analyst, dataset, draft) {
 }
 
 /** Converts a body of `GET /v1/releases/ID/request`. */
-export function convertToDraft({ output, statistics, define }) {
+export function convertToDraft({ output = "sites", statistics, define }) {
   if (define) throw new Error("The console cannot edit definitions yet; use the Python client.");
-  const convertStatistic = ({ by = [], rho, epsilon, ...fields }) => ({
+  const convertStatistic = ({ by = [], rho, epsilon, margin, ...fields }) => ({
     ...fields,
-    accuracy: rho ? "rho" : "epsilon",
-    amount: rho ?? epsilon,
+    accuracy: margin ? "margin" : rho ? "rho" : "epsilon",
+    amount: margin ?? rho ?? epsilon,
     axes: by.map(({ column, edges, cases }) => ({
       column,
       edges: edges?.join(", "),

@@ -10,14 +10,17 @@ import {
   FieldError,
   showFieldError,
 } from "../ui/fields.js";
+import { renderSiteNotice } from "../ui/sites.js";
 import { showPersistentWarning } from "../ui/warnings.js";
 import { createColumnsCard } from "./columns.js";
+import { getDefaultOutput } from "./defaults.js";
 import { loadDraft, saveDraft } from "./drafts.js";
 import { renderCost, renderForecast } from "./estimate.js";
 import { StatisticList } from "./statistics.js";
 import { fetchEstimate, Submission } from "./submission.js";
 
 const ESTIMATE_DELAY_MS = 200;
+const MAX_SHOWN_ERRORS = 8;
 const OUTPUTS = [
   ["sites", "Totals and each site"],
   ["pooled", "Pooled totals only (cheaper)"],
@@ -30,10 +33,12 @@ export class RequestEditor {
   #output;
   #estimate = null; // The estimate on display, which may precede the latest edit; or null.
   #estimateController = new AbortController();
+  #errorController = new AbortController();
   #estimateTask = null;
   #submission = null;
   #purpose = createInput({ maxlength: 2000, placeholder: "For the sites' audit trails" });
   #summary = createElement("div.stack.summary", { "aria-live": "polite" });
+  #siteNotice = createElement("div.optional");
   #status = createElement("div.optional");
   #requestText = createElement("pre");
   #submitButton = createElement("button.primary", {}, "Release");
@@ -46,9 +51,10 @@ export class RequestEditor {
     this.#signal = signal;
     this.#statistics = new StatisticList(dataset, draft.statistics, () => this.#handleEdit());
     this.#output = createSelect(OUTPUTS.slice(0, dataset.unit === "rho" ? 2 : 1));
-    this.#output.value = draft.output ?? "sites";
+    this.#output.value = draft.output ?? getDefaultOutput(dataset);
     this.#purpose.value = draft.purpose ?? "";
     this.element = this.#render();
+    setChildren(this.#siteNotice, renderSiteNotice(dataset));
     this.#updateEstimate(0);
   }
 
@@ -57,6 +63,7 @@ export class RequestEditor {
     const isChanged = JSON.stringify(context) !== JSON.stringify(this.#context);
     this.#context = context;
     if (!isChanged) return;
+    setChildren(this.#siteNotice, renderSiteNotice(context.dataset));
     // A busy network changes with every poll, which must not keep restarting a slow estimate.
     await this.#estimateTask;
     this.#updateEstimate(ESTIMATE_DELAY_MS);
@@ -67,6 +74,7 @@ export class RequestEditor {
     const costCard = createCard(
       "Cost",
       this.#summary,
+      this.#siteNotice,
       createField("Output", this.#output),
       createField("Purpose", this.#purpose),
       this.#submitButton,
@@ -82,20 +90,25 @@ export class RequestEditor {
       if (!document.activeElement.matches("select")) this.#submitRequest();
     };
     return createElement(
-      "form.split.stale",
+      "form.split.editor.stale",
       { oninput: () => this.#handleEdit(), onsubmit },
       this.#statistics.element,
-      createElement("aside.stack", {}, costCard, columnsCard),
+      createElement("aside", {}, costCard),
+      columnsCard,
     );
   }
 
-  #readRequest() {
-    const body = {
+  #readBody(skippedControls = new Set()) {
+    return {
       dataset: this.#context.dataset.name,
       output: this.#output.value === "sites" ? undefined : this.#output.value,
       purpose: this.#purpose.value || undefined,
-      statistics: this.#statistics.forms.map((form) => form.readStatistic()),
+      statistics: this.#statistics.forms.map((form) => form.readStatistic(skippedControls)),
     };
+  }
+
+  #readRequest() {
+    const body = this.#readBody();
     this.#requestText.textContent = JSON.stringify(body, null, 1);
     return body;
   }
@@ -126,6 +139,7 @@ export class RequestEditor {
 
   #updateEstimate(delayMs) {
     this.#estimateController.abort();
+    this.#errorController.abort();
     this.#estimateController = new AbortController();
     const signal = AbortSignal.any([this.#estimateController.signal, this.#signal]);
     this.#estimateTask = this.#loadEstimate(delayMs, signal);
@@ -147,14 +161,17 @@ export class RequestEditor {
   }
 
   #showEstimate(estimate, body) {
+    const { columns } = this.#context.dataset.schema;
     clearFieldErrors(this.element);
     this.#statistics.forms.forEach((form, index) =>
       setChildren(
         form.forecast,
-        renderForecast(estimate.statistics[index], body.statistics[index]),
+        renderForecast(estimate.statistics[index], body.statistics[index], columns),
       ),
     );
-    setChildren(this.#summary, renderCost(estimate, this.#context));
+    const refusals = estimate.refusals.filter(({ detail }) => !/requires a purpose/.test(detail));
+    if (refusals.length < estimate.refusals.length) this.#showPurposeError();
+    setChildren(this.#summary, renderCost({ ...estimate, refusals }, this.#context));
     this.#setEstimate(estimate, !estimate.refusals.length);
   }
 
@@ -163,13 +180,40 @@ export class RequestEditor {
     clearFieldErrors(this.element);
     for (const form of this.#statistics.forms) setChildren(form.forecast);
     if (error instanceof FieldError) {
-      const title = error.control.closest(".statistic").querySelector("h2").textContent;
-      showFieldError(error);
-      setChildren(this.#summary, createHint(`Correct the marked field in ${title}.`));
+      this.#showPurposeError();
+      this.#showFieldErrors(error);
     } else {
       setChildren(this.#summary, createError(error));
     }
     this.#setEstimate(null, error.isTransient && this.#context.dataset.snapshot !== null);
+  }
+
+  #showPurposeError() {
+    const sites = this.#context.dataset.sites.filter(({ policy }) => policy?.requires_purpose);
+    if (!sites.length || this.#purpose.value.trim()) return;
+    const message = `Enter a purpose, which ${sites.map(({ name }) => name).join(", ")} must record.`;
+    showFieldError(new FieldError(this.#purpose, message));
+  }
+
+  /** The API reports one error at a time, so each further estimate skips the marked controls. */
+  async #showFieldErrors(error) {
+    this.#errorController.abort();
+    this.#errorController = new AbortController();
+    const signal = AbortSignal.any([this.#errorController.signal, this.#signal]);
+    const [controls, titles] = [new Set(), new Set()];
+    while (!signal.aborted && error instanceof FieldError && !controls.has(error.control)) {
+      showFieldError(error);
+      controls.add(error.control);
+      titles.add(error.control.closest(".statistic").querySelector("h2").textContent);
+      const fields = `field${controls.size > 1 ? "s" : ""} in ${[...titles].join(", ")}`;
+      setChildren(this.#summary, createHint(`Correct the marked ${fields}.`));
+      if (controls.size === MAX_SHOWN_ERRORS) return;
+      try {
+        return await fetchEstimate(this.#readBody(controls), signal);
+      } catch (nextError) {
+        if (!signal.aborted) error = this.#statistics.locateError(nextError, controls);
+      }
+    }
   }
 
   #cancelSubmission() {

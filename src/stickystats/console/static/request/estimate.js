@@ -7,14 +7,17 @@ import {
   createElement,
   createError,
   createHint,
+  createReleaseLink,
 } from "../ui/dom.js";
+import { explainUnit } from "../ui/explanations.js";
 import { formatCount, formatMargin, formatRounded } from "../ui/format.js";
+import { listEdgeGaps, listNullEffects } from "./coverage.js";
 import { formatSentence } from "./messages.js";
 
 const CONFIRMED_SHARE = 0.1;
 
-/** Returns the cost's share of each account that limits it, as {share, text}. */
-function getShares({ cost }, { dataset, caller }) {
+/** Returns the cost's share of each account that limits it, as {share, count, text}. */
+export function getShares({ cost }, { dataset, caller }) {
   const quota = caller.quota[dataset.name];
   // A site with nothing left may have paid already, and must not hide the others' shares.
   const budgets = dataset.sites.map((site) => getRemaining(site.budget));
@@ -25,8 +28,32 @@ function getShares({ cost }, { dataset, caller }) {
     .filter(([remaining]) => cost > 0 && remaining > 0 && remaining < Infinity)
     .map(([remaining, noun]) => ({
       share: Number((cost / remaining).toPrecision(12)), // 0.01 / 0.1 is below 0.1.
+      count: Math.floor((remaining / cost).toPrecision(12)),
       text: `${formatRounded((100 * cost) / remaining)}% of ${noun}`,
     }));
+}
+
+/** Returns how many new answers at the estimate's cost the caller can afford, this one included. */
+export function describeRemainingCount(estimate, context) {
+  if (!Number(estimate.cost)) return "";
+  const isUnaffordable = estimate.refusals.some(({ code }) => code.endsWith("_exceeded"));
+  const counts = getShares(estimate, context).map(({ count }) => count);
+  const count = isUnaffordable || !counts.length ? 0 : Math.min(...counts);
+  return `You have ${formatCount(count, "such answer")} left.`;
+}
+
+/** Returns the text of `margins`, if the estimate's statistics are counts that all share one. */
+export function formatCommonMargin({ statistics }, margins) {
+  const hasMeasure = statistics.some(({ definition }) => definition.column);
+  return hasMeasure || new Set(margins).size > 1 ? null : formatMargin(margins[0]);
+}
+
+export function renderPreciseLink(estimate) {
+  const { id, margins } = estimate.more_precise;
+  const margin = formatCommonMargin(estimate, margins);
+  const accuracy = margin ? ` (${margin})` : "";
+  const link = createReleaseLink(id, `Read a saved, more precise answer${accuracy}, for free.`);
+  return createElement("p.notice.good", {}, link);
 }
 
 function describeMargin({ definition, margin, site_margin }, rowCount) {
@@ -45,14 +72,20 @@ function describeMargin({ definition, margin, site_margin }, rowCount) {
   ];
 }
 
+export const renderNote = (text) => createElement("p.notice.warning", {}, text);
+
 /** `forecast` is an entry of an estimate's `statistics`, and `statistic` that of the request. */
-export function renderForecast(forecast, statistic) {
+export function renderForecast(forecast, statistic, columns = {}) {
   const unit = "rho" in forecast ? "rho" : "epsilon";
   const cost = `${unit} ${forecast[unit]} · ${formatCount(forecast.cell_count, "cell")}`;
   return [
     createHint("Understood as ", createElement("code", {}, forecast.description)),
-    forecast.warnings.map(({ detail }) =>
-      createElement("p.notice.warning", {}, formatSentence(detail)),
+    forecast.warnings.map(({ detail }) => renderNote(formatSentence(detail))),
+    listEdgeGaps(forecast.definition, columns).map(renderNote),
+    listNullEffects(forecast.definition, columns).map((effects, index) =>
+      effects.map(({ isKept, text }) =>
+        (isKept ? renderNote : createHint)(`Step ${index + 1} ${text}`),
+      ),
     ),
     describeMargin(forecast, statistic.expected_count),
     createHint(cost, " ", forecast.is_charged && createBadge("Already paid", "good")),
@@ -66,11 +99,14 @@ export function renderCost(estimate, context) {
   const renderRefusal = (refusal) => createError({ message: describeRefusal(refusal) });
   return [
     createElement("p.cost", {}, estimate.cost, " ", createElement("small", {}, estimate.unit)),
+    createElement("strong.optional", {}, describeRemainingCount(estimate, context) || null),
     getShares(estimate, context).map(({ text }) => createHint(text)),
     estimate.saved &&
       createElement("p.notice.good", {}, "This release is saved. Reading it is free."),
+    estimate.more_precise && renderPreciseLink(estimate),
     estimate.earlier && createElement("p.notice.good", {}, createEarlierLink(estimate.earlier)),
     estimate.refusals.map(renderRefusal),
+    explainUnit(estimate.unit),
   ];
 }
 
@@ -82,6 +118,9 @@ export function listConcerns(estimate, seenEstimate, context) {
   const concerns = getShares(estimate, context)
     .filter(({ share }) => share >= CONFIRMED_SHARE)
     .map(({ text }) => `This release spends ${text}.`);
+  if (estimate.more_precise && Number(estimate.cost)) {
+    concerns.push("A saved answer to this question is at least as precise, and free to read.");
+  }
   if (exceedsCost(estimate, seenEstimate)) {
     concerns.push(
       seenEstimate

@@ -1,10 +1,11 @@
 // The form for one statistic of a request. The server validates it; this collects text.
 
-import { createButton, createElement } from "../ui/dom.js";
+import { createButton, createElement, createHint } from "../ui/dom.js";
+import { describeClamp } from "../ui/explanations.js";
 import { createField, createInput, createSelect, FieldError, readNumber } from "../ui/fields.js";
-import { getTicks } from "../ui/format.js";
 import { createAxesForm } from "./axes.js";
 import { getColumnNames } from "./columns.js";
+import { DEFAULT_EXPECTED_COUNT, getDefaultMargin, getDefaultMeanMargin } from "./defaults.js";
 import { rewordMessage, splitLocation } from "./messages.js";
 
 const KINDS = [
@@ -13,7 +14,7 @@ const KINDS = [
   ["mean", "Mean"],
   ["variance", "Variance"],
 ];
-const DEFAULT_AMOUNTS = { rho: "0.001", epsilon: "0.1", margin: "100" };
+const DEFAULT_COSTS = { rho: "0.001", epsilon: "0.1" };
 const MEASURE_CONTROLS = ["column", "lower", "upper", "expectedCount"];
 // The control that a message of the API concerns. The first match applies.
 const ERROR_CONTROLS = [
@@ -30,7 +31,8 @@ const ERROR_CONTROLS = [
 export class StatisticForm {
   title = createElement("h2");
   forecast = createElement("div.stack.compact.forecast.optional");
-  #columns;
+  #dataset;
+  #clampHint = createHint();
   #axesForm;
   #amountScale = null;
   #clampColumn;
@@ -39,7 +41,9 @@ export class StatisticForm {
   #clampsByColumn = new Map();
 
   /** `onChange` follows the changes that fire no input event. */
-  constructor({ schema: { columns }, unit }, draft, onChange, onRemove) {
+  constructor(dataset, draft, onChange, onRemove) {
+    const { unit, schema } = dataset;
+    const { columns } = schema;
     const measureNames = getColumnNames(columns, ["integer", "decimal"]);
     const kinds = KINDS.slice(0, measureNames.length ? 4 : 2);
     const units = unit === "rho" ? ["rho", "epsilon"] : ["epsilon"];
@@ -47,14 +51,14 @@ export class StatisticForm {
     this.controls = {
       kind: createSelect(kinds, { oninput: () => this.#changeKind() }),
       column: createSelect(measureNames, { oninput: () => this.#changeColumn() }),
-      lower: createInput({ size: 7 }),
-      upper: createInput({ size: 7 }),
+      lower: createInput({ size: 7, oninput }),
+      upper: createInput({ size: 7, oninput }),
       where: createInput({ class: "code", rows: 1, placeholder: "All rows" }, "textarea"),
       accuracy: createSelect([["margin", "95% margin (±)"], ...units], { oninput }),
       amount: createInput({ size: 10 }),
-      expectedCount: createInput({ size: 10, value: "10000", inputmode: "numeric" }),
+      expectedCount: createInput({ size: 10, value: DEFAULT_EXPECTED_COUNT, inputmode: "numeric" }),
     };
-    this.#columns = columns;
+    this.#dataset = dataset;
     this.#axesForm = createAxesForm(columns, draft.axes ?? [], onChange);
     this.removeButton = createButton("Remove statistic", onRemove, "quiet");
     this.element = this.#render();
@@ -72,27 +76,43 @@ export class StatisticForm {
     return { ...Object.fromEntries(texts), axes };
   }
 
-  /** Returns the fields of the request, from the visible controls alone. Throws FieldError. */
-  readStatistic() {
+  /**
+   * Returns the fields of the request, from the visible controls alone. Throws FieldError.
+   * Each of `skippedControls` has a known error, and a valid value replaces it to expose the next.
+   */
+  readStatistic(skippedControls) {
     const { kind, column, lower, upper, where, accuracy, amount, expectedCount } = this.controls;
-    const statistic = { kind: kind.value, where: where.value.trim() || undefined };
-    if (kind.value !== "count") statistic.by = this.#axesForm.axes.map((axis) => axis.readAxis());
+    const isSkipped = (control) => skippedControls.has(control);
+    const readValue = (control) => (isSkipped(control) ? undefined : readNumber(control));
+    const filter = isSkipped(where) ? "" : where.value.trim();
+    const statistic = { kind: kind.value, where: filter || undefined };
+    const axes = this.#selectAxes(skippedControls);
+    const hasSkippedAxis = isSkipped(kind) || axes.length < this.#axesForm.axes.length;
+    if (kind.value === "histogram" && hasSkippedAxis && !axes.length) statistic.kind = "count";
+    if (statistic.kind !== "count")
+      statistic.by = axes.map((axis) => axis.readAxis(skippedControls));
     if (this.#hasMeasure()) {
-      const rowCount = readNumber(expectedCount);
+      const rowCount = readValue(expectedCount);
       statistic.column = column.value;
-      statistic.lower = readNumber(lower);
-      statistic.upper = readNumber(upper);
+      statistic.lower = readValue(lower);
+      statistic.upper = readValue(upper);
       statistic.expected_count = rowCount && Number(rowCount);
     }
-    if (!amount.value.trim()) throw new FieldError(amount, `Enter the ${accuracy.value}.`);
-    return { ...statistic, [accuracy.value]: readNumber(amount) };
+    const value = readValue(amount);
+    if (!value && !isSkipped(amount)) throw new FieldError(amount, `Enter the ${accuracy.value}.`);
+    // Whether a margin is valid depends on all of these controls.
+    if (![lower, upper, expectedCount, amount].some(isSkipped)) {
+      return { ...statistic, [accuracy.value]: value };
+    }
+    return { ...statistic, [this.#dataset.unit]: DEFAULT_COSTS[this.#dataset.unit] };
   }
 
   /** Converts the API's `message` about this statistic to a FieldError. */
-  locateError(message) {
+  locateError(message, skippedControls) {
+    const axes = this.#selectAxes(skippedControls);
     const { name, index, cause } = splitLocation(message);
-    if (name === "by") return this.#axesForm.axes[index].locateError(cause);
-    const control = this.#findErrorControl(message);
+    if (name === "by") return axes[index].locateError(cause);
+    const control = this.#findErrorControl(message, axes);
     const [, lower, upper] = cause.match(/^lower \((.*)\) must be less than upper \((.*)\)/) ?? [];
     if (!lower) return new FieldError(control, rewordMessage(cause));
     return control === this.controls.lower
@@ -106,14 +126,22 @@ export class StatisticForm {
     const operand = /\bor\b/i.test(filter) ? `(${filter})` : filter;
     where.value = filter ? `${operand} AND ${text}` : text;
     where.focus();
+    // The placeholder code is selected, so that typing replaces it inside the quotes.
+    if (text.endsWith("'*')"))
+      where.setSelectionRange(where.value.length - 3, where.value.length - 2);
   }
 
-  #findErrorControl(message) {
+  #selectAxes(skippedControls) {
+    const isSkipped = ({ controls }) => controls.some((control) => skippedControls.has(control));
+    return this.#axesForm.axes.filter((axis) => !isSkipped(axis));
+  }
+
+  #findErrorControl(message, axes) {
     const { kind, lower, upper } = this.controls;
     const [, name] = ERROR_CONTROLS.find(([pattern]) => pattern.test(message));
     if (name === "clamp") return lower.value.trim() && !upper.value.trim() ? lower : upper;
     if (name !== "axes") return this.controls[name];
-    const selects = this.#axesForm.axes.map(({ select }) => select);
+    const selects = axes.map(({ select }) => select);
     const values = selects.map(({ value }) => value);
     const repeated = selects.find(({ value }, index) => values.indexOf(value) < index);
     return repeated ?? selects.at(-1) ?? kind;
@@ -141,15 +169,20 @@ export class StatisticForm {
     const hasMeasure = this.#hasMeasure();
     for (const name of MEASURE_CONTROLS) this.controls[name].parentElement.hidden = !hasMeasure;
     this.#axesForm.element.hidden = kind.value === "count";
-    const { min = 0, max = 0 } = this.#columns[column.value] ?? {};
+    const { min = 0, max = 0 } = this.#dataset.schema.columns[column.value] ?? {};
     [lower.placeholder, upper.placeholder] = [min, max];
+    this.#clampHint.hidden = !hasMeasure;
+    const clampText = describeClamp(lower.value.trim() || min, upper.value.trim() || max);
+    this.#clampHint.textContent = `${clampText} Narrower clamps cost less, but can bias the result.`;
     // The same number on another scale is a very different cost, so it is not carried over.
     const isInColumnUnits = hasMeasure && accuracy.value === "margin";
     const scale = isInColumnUnits ? `margin of ${column.value}` : accuracy.value;
     if (scale === this.#amountScale) return;
     this.#amountsByScale.set(this.#amountScale, amount.value);
     this.#amountScale = scale;
-    const defaultAmount = isInColumnUnits ? getTicks(0, max - min, 500)[1] : DEFAULT_AMOUNTS[scale];
+    const defaultAmount = isInColumnUnits
+      ? getDefaultMeanMargin(this.#dataset, { min, max })
+      : (DEFAULT_COSTS[scale] ?? getDefaultMargin(this.#dataset));
     amount.value = this.#amountsByScale.get(scale) ?? defaultAmount;
   }
 
@@ -167,6 +200,7 @@ export class StatisticForm {
         createField("Lower clamp", lower),
         createField("Upper clamp", upper),
       ),
+      this.#clampHint,
       createField("Where", where),
       this.#axesForm.element,
       createElement(

@@ -29,9 +29,9 @@ export class StatisticList {
   }
 
   /** Returns a FieldError if `error` is the API's and concerns one statistic, or else `error`. */
-  locateError(error) {
+  locateError(error, skippedControls = new Set()) {
     const { name, index, cause } = splitLocation(error.message);
-    return name === "statistics" ? this.forms[index].locateError(cause) : error;
+    return name === "statistics" ? this.forms[index].locateError(cause, skippedControls) : error;
   }
 
   #addForm(draft) {

@@ -22,12 +22,17 @@ export class Submission {
   #controller = new AbortController();
   #body;
   #seenEstimate;
+  #notice;
   #approvedId = null;
   #sentId = null;
   #callIds = null;
 
-  /** `seenEstimate` is the estimate of `body` that is on display, or null. */
-  constructor(body, seenEstimate, pageSignal) {
+  /**
+   * `seenEstimate` is the estimate of `body` that is on display, or null. With a `notice`, the
+   * release always needs a confirmation, which shows that text.
+   */
+  constructor(body, seenEstimate, pageSignal, notice = null) {
+    this.#notice = notice;
     this.#body = body;
     this.#seenEstimate = seenEstimate;
     this.signal = AbortSignal.any([this.#controller.signal, pageSignal]);
@@ -82,6 +87,7 @@ export class Submission {
     }
     if (estimate.id !== this.#approvedId || exceedsCost(estimate, this.#seenEstimate)) {
       const concerns = listConcerns(estimate, this.#seenEstimate, view.getContext());
+      if (this.#notice) concerns.unshift(this.#notice);
       if (concerns.length && !(await confirmRelease(estimate, concerns, signal))) return null;
       [this.#approvedId, this.#seenEstimate] = [estimate.id, estimate];
       // With the snapshot pinned, a retry after a rotation is not charged again.
@@ -91,7 +97,7 @@ export class Submission {
     }
     this.#sentId = estimate.id;
     const options = { method: "POST", body: this.#body, signal, callIds: this.#callIds };
-    await callApi("/v1/releases?wait=0", options);
+    await callApi("/v1/releases?view=totals&wait=0", options);
     return estimate.id;
   }
 }

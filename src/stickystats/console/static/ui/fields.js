@@ -48,6 +48,25 @@ export function clearFieldErrors(container) {
   }
 }
 
+/** A listener for a field in which Enter must not submit the form. */
+export function ignoreEnter(event) {
+  if (event.key === "Enter") event.preventDefault();
+}
+
+/** Returns the result of each function. Throws an AggregateError of all of their errors. */
+export function readFields(...readers) {
+  const errors = [];
+  const values = readers.map((readField) => {
+    try {
+      return readField();
+    } catch (error) {
+      errors.push(error);
+    }
+  });
+  if (errors.length) throw new AggregateError(errors, errors[0].message);
+  return values;
+}
+
 /** Returns the number as text, so that it stays exact, or undefined for an empty field. */
 export function readNumber(control) {
   const text = control.value.trim();
@@ -69,8 +88,11 @@ export function createForm(specifier, onSubmit, ...children) {
     try {
       await onSubmit();
     } catch (error) {
-      if (error instanceof FieldError) showFieldError(error);
-      else setChildren(notice, createError(error));
+      for (const cause of (error.errors ?? [error]).toReversed()) {
+        if (cause instanceof FieldError) showFieldError(cause);
+        else setChildren(notice, createError(cause));
+      }
+      form.querySelector("[aria-invalid]")?.focus();
     }
     isSubmitting = false;
   }

@@ -1,14 +1,13 @@
 """`/v1/analysts` and `/v1/me`: analysts, their quotas and their tokens."""
 
+import secrets
 from collections.abc import Mapping
-from datetime import datetime
 from decimal import Decimal
-from typing import Annotated, Any
-
-import msgspec
+from typing import Any
 
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend, get_time_ms
+from stickystats.coordinator.api.bodies import analysts as bodies
 from stickystats.coordinator.api.messages import (
     ApiRequest,
     ApiResponse,
@@ -21,12 +20,13 @@ from stickystats.coordinator.state.commands import (
     DEFAULT_QUOTA,
     ConfirmToken,
     CreateAnalyst,
+    LinkIdentity,
     Quota,
     SetQuota,
     SetToken,
     UpdateQuota,
 )
-from stickystats.coordinator.state.model import Account
+from stickystats.coordinator.state.model import Account, Analyst
 from stickystats.coordinator.state.registry.analysts import get_token_state
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.privacy.amounts import format_amount, parse_amount
@@ -34,25 +34,12 @@ from stickystats.protocol.times import format_time
 from stickystats.query.errors import quote_input
 
 MAX_EXPIRY_YEAR = 9998  # Its times are valid in every zone.
+LINK_ID_BYTES = 16
 
 
-class _NewToken(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
-    expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
-
-
-class _NewAnalyst(_NewToken):
-    name: str
-    quota: dict[str, Any] | None = None
-    is_administrator: bool = False
-
-
-def describe_account(total: int | None, account: Account | None) -> dict[str, Any]:
+def describe_account(account: Account | None) -> bodies.Account:
     account = account or Account()
-    return {
-        "total": None if total is None else format_amount(total),
-        "charged": format_amount(account.charged),
-        "reserved": format_amount(account.reserved),
-    }
+    return {"charged": format_amount(account.charged), "reserved": format_amount(account.reserved)}
 
 
 def parse_quota_total(dataset: str, total: Any) -> str | None:
@@ -71,7 +58,7 @@ def _parse_quota(quota: Mapping[str, Any], is_administrator: bool) -> Quota:
     return {dataset: parse_quota_total(dataset, total) for dataset, total in quota.items()}
 
 
-def _get_expiry_ms(fields: _NewToken) -> int | None:
+def _get_expiry_ms(fields: bodies.NewToken) -> int | None:
     if fields.expires_at is None:
         return None
     expiry_ms = int(fields.expires_at.timestamp() * 1000)
@@ -100,6 +87,7 @@ class AnalystHandlers:
             "POST /v1/analysts/{name:[^/]+}/token": self.replace_token,
             "DELETE /v1/analysts/{name:[^/]+}/token": self.revoke_token,
             "POST /v1/analysts/{name:[^/]+}/token/confirm": self.confirm_token,
+            "PUT /v1/analysts/{name:[^/]+}/identity": self.link_identity,
         }
 
     async def get_caller(self, request: ApiRequest) -> ApiResponse:
@@ -109,13 +97,13 @@ class AnalystHandlers:
     async def list_analysts(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         names = sorted(self._backend.machine.state.analysts)
-        return create_json_response({"analysts": list(map(self._describe_analyst, names))})
+        return create_json_response(
+            bodies.Analysts(analysts=list(map(self._describe_analyst, names)))
+        )
 
     async def create_analyst(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
-        fields = read_json(request, _NewAnalyst)
-        if fields.name in (".", ".."):  # URL normalization would make such a name unreachable.
-            raise Problem("invalid_request", f"{fields.name!r} is not a valid name")
+        fields = read_json(request, bodies.NewAnalyst)
         quota = _parse_quota(fields.quota or {}, fields.is_administrator)
         token = create_token()
         command = CreateAnalyst(
@@ -127,7 +115,7 @@ class AnalystHandlers:
             token_expires_ms=_get_expiry_ms(fields),
         )
         await self._backend.apply_command(command, request.call)
-        return create_json_response({"name": fields.name, "token": token})
+        return create_json_response(bodies.Token(name=fields.name, token=token))
 
     async def get_analyst(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
@@ -150,55 +138,83 @@ class AnalystHandlers:
         try:
             quota = _parse_quota(read_json(request, dict[str, Any]), is_administrator)
         except Problem:
-            self._backend.machine.registry.analysts.get_analyst(name)  # 404 precedes 400.
+            self._get_registered_analyst(name)  # 404 precedes 400.
             raise
         return await self._change_analyst(request, command_type(name, quota))
 
     async def replace_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         name, token = request.match_info["name"], create_token()
-        fields = read_json(request, _NewToken) if request.body else _NewToken()
+        fields = read_json(request, bodies.NewToken) if request.body else bodies.NewToken()
         await self._backend.apply_command(
             SetToken(name, hash_token(token), _get_expiry_ms(fields)), request.call
         )
-        return create_json_response({"name": name, "token": token})
+        return create_json_response(bodies.Token(name=name, token=token))
 
     async def revoke_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         name = request.match_info["name"]
         # The expiry stays readable, so that a later token can be given the same one.
-        expiry_ms = self._backend.machine.registry.analysts.get_analyst(name).token_expires_ms
+        expiry_ms = self._get_registered_analyst(name).token_expires_ms
         return await self._change_analyst(request, SetToken(name, None, expiry_ms))
 
     async def confirm_token(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_administrator(request)
         return await self._change_analyst(request, ConfirmToken(request.match_info["name"]))
 
+    async def link_identity(self, request: ApiRequest) -> ApiResponse:
+        await self._authenticator.authenticate_administrator(request)
+        name = request.match_info["name"]
+        self._get_registered_analyst(name)  # 404 precedes 400.
+        subject, link_id = (
+            read_json(request, bodies.NewIdentity).subject,
+            secrets.token_bytes(LINK_ID_BYTES),
+        )
+        return await self._change_analyst(request, LinkIdentity(name, subject, link_id))
+
     async def _change_analyst(
-        self, request: ApiRequest, command: SetQuota | UpdateQuota | SetToken | ConfirmToken
+        self,
+        request: ApiRequest,
+        command: SetQuota | UpdateQuota | SetToken | ConfirmToken | LinkIdentity,
     ) -> ApiResponse:
         await self._backend.apply_command(command, request.call)
         return create_json_response(self._describe_analyst(command.name))
 
-    def _describe_analyst(self, name: str) -> dict[str, Any]:
+    def _get_registered_analyst(self, name: str) -> Analyst:
+        """The 404 for another spelling of `name` gives the registered one."""
+        analysts = self._backend.machine.registry.analysts
+        equivalent_name = analysts.find_equivalent_name(name)
+        if equivalent_name is not None and name not in self._backend.machine.state.analysts:
+            detail = f"there is no analyst {name!r}; did you mean {equivalent_name!r}?"
+            raise Problem("not_found", detail)
+        return analysts.get_analyst(name)
+
+    def _describe_analyst(self, name: str) -> bodies.Analyst:
         machine = self._backend.machine
-        analyst = machine.registry.analysts.get_analyst(name)
-        expiry_ms = analyst.token_expires_ms
+        analyst = self._get_registered_analyst(name)
+        expiry_ms, identity = analyst.token_expires_ms, analyst.identity
         return {
             "name": name,
             "is_administrator": analyst.is_administrator,
             "is_revoked": analyst.token_hash is None,
             "token_state": get_token_state(analyst, get_time_ms()),
             "token_expires_at": None if expiry_ms is None else format_time(expiry_ms),
+            "identity": None
+            if identity is None
+            else {"issuer": identity.issuer, "subject": identity.subject},
             "quota": {
-                dataset: self._describe_quota(name, dataset)
-                | {"is_default": get_quota_limit(analyst, dataset) == DEFAULT_QUOTA}
+                dataset: self._describe_quota(name, analyst, dataset)
                 for dataset in machine.state.datasets
             },
         }
 
-    def _describe_quota(self, name: str, dataset: str) -> dict[str, Any]:
+    def _describe_quota(self, name: str, analyst: Analyst, dataset: str) -> bodies.QuotaAccount:
         ledger = self._backend.machine.admission.ledger
         charged = ledger.quotas.get_account(name, dataset).charged
         account = Account(charged, ledger.quotas.get_pending_amount(name, dataset))
-        return describe_account(ledger.quotas.get_total(name, dataset), account)
+        total = ledger.quotas.get_total(name, dataset)
+        return {
+            "total": None if total is None else format_amount(total),
+            **describe_account(account),
+            "is_default": get_quota_limit(analyst, dataset) == DEFAULT_QUOTA,
+        }

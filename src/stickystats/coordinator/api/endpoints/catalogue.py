@@ -2,10 +2,11 @@
 
 import re
 from functools import partial
-from typing import Any
+from typing import TypedDict
 
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.bodies import releases as bodies
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.indexing import CatalogueIndex, read_batch
 from stickystats.coordinator.api.messages import (
@@ -22,8 +23,9 @@ from stickystats.coordinator.server.search import (
     canonicalize_filter,
 )
 from stickystats.coordinator.server.search_index import DamagedIndex, search_segments
-from stickystats.coordinator.server.summaries import summarize_releases
+from stickystats.coordinator.server.summaries import get_release_cost, summarize_releases
 from stickystats.coordinator.state.archive import CatalogueEntry
+from stickystats.protocol.times import format_date
 from stickystats.query.canonical.form_version import get_form_version
 
 DEFAULT_LIMIT = 50
@@ -35,6 +37,11 @@ ID_PREFIX_PATTERN = "^[0-9a-fA-F]{12,64}$"
 # For entries that are read from the records: those that are not indexed yet, and the matches.
 MAX_SCANNED_ENTRIES = 2048
 MAX_SCANNED_BYTES = 2 << 20
+
+
+class MatchPage(TypedDict):
+    releases: list[bodies.CatalogueMatch]
+    next: int | None
 
 
 class CatalogueHandlers:
@@ -67,7 +74,8 @@ class CatalogueHandlers:
         search = Search(tuple(words), filters)
         numbers = self._select_numbers(request.query.get("id"), before)
         page = await self.scan_catalogue(caller.name, dataset, search, limit, numbers)
-        return create_json_response(page)
+        releases = list(map(self._add_charge, page["releases"]))
+        return create_json_response(bodies.CataloguePage(releases=releases, next=page["next"]))
 
     async def _canonicalize_filter(
         self, analyst: str, dataset: str | None, where: str
@@ -95,11 +103,11 @@ class CatalogueHandlers:
 
     async def scan_catalogue(
         self, analyst: str, dataset: str | None, search: Search, limit: int, numbers: range
-    ) -> dict[str, Any]:
+    ) -> MatchPage:
         """Return a page. It is short, with a `next` number, if the scan reached its bound."""
         dataset = dataset or None
         candidates, cursor = await self._select_candidates(analyst, dataset, search, limit, numbers)
-        releases: list[dict[str, Any]] = []
+        releases: list[bodies.CatalogueMatch] = []
         scanned_bytes = 0
         while candidates and len(releases) < limit and scanned_bytes < MAX_SCANNED_BYTES:
             batch = candidates if search or dataset else candidates[: limit - len(releases)]
@@ -139,6 +147,17 @@ class CatalogueHandlers:
         numbers.append(archive.get_network(network_id).record.schema_version)
         return SchemaVersion(entry.dataset, min(numbers))
 
+    def _add_charge(self, match: bodies.CatalogueMatch) -> bodies.CatalogueRelease:
+        """The date has no time of day, since the time of a vote depends on the sites' records."""
+        machine, number = self._backend.machine, match["number"]
+        entry = machine.archive.get_catalogue_entry(number)
+        time_ms = machine.archive.get_origin(number, entry, "").time_ms
+        return {
+            **match,
+            "cost": get_release_cost(entry.definitions, machine.state.datasets[entry.dataset].unit),
+            "date": format_date(time_ms / 1000) if time_ms else None,
+        }
+
     async def _describe_matches(
         self,
         analyst: str,
@@ -146,7 +165,7 @@ class CatalogueHandlers:
         search: Search,
         entries: dict[int, CatalogueEntry],
         size_bytes: int,
-    ) -> list[dict[str, Any]]:
+    ) -> list[bodies.CatalogueMatch]:
         candidates = [
             (number, entry.release_id, entry)
             for number, entry in entries.items()

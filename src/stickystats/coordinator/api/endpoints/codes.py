@@ -8,6 +8,7 @@ from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ApiResponse, Routes
 from stickystats.coordinator.api.requests import get_integer_parameter, get_text_parameter
 from stickystats.coordinator.api.responses import create_json_response
+from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol.concepts import (
     DEFAULT_CONCEPT_LIMIT,
     MAX_CONCEPT_LIMIT,
@@ -16,6 +17,7 @@ from stickystats.protocol.concepts import (
 )
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events.vocabulary import VocabularySource
+from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.model import Schema, decode_cached_schema
 from stickystats.store.vocabulary.reader import VocabularyFile
@@ -44,7 +46,9 @@ class CodeHandlers:
     async def list_concepts(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
         limit = get_integer_parameter(request, "limit", DEFAULT_CONCEPT_LIMIT, 1, MAX_CONCEPT_LIMIT)
-        schema = self._get_current_schema(request.match_info["name"])
+        schema = decode_cached_schema(
+            get_current_schema(self._backend.machine, request.match_info["name"])
+        )
         codes = get_text_parameter(request, "codes", MAX_CODE_LIST_LENGTH)
         text, relation, system, domain = (
             get_text_parameter(request, name, MAX_SEARCH_LENGTH)
@@ -67,15 +71,17 @@ class CodeHandlers:
             else partial(find_concepts, file, codes.split(","), systems, relation, limit)
         )
         concepts = await self._queues.run_job(caller.name, len(text + codes), job)
-        return create_json_response(ConceptList(concepts, has_vocabulary=True))
+        known_systems = list(file.header.contents.first_indexes)
+        return create_json_response(ConceptList(concepts, True, known_systems))
 
-    def _get_current_schema(self, name: str) -> Schema:
-        machine = self._backend.machine
-        dataset = machine.registry.get_dataset(name)
-        version = len(dataset.schemas)
-        if dataset.network_snapshot_id is not None:
-            version = machine.archive.get_network(dataset.network_snapshot_id).record.schema_version
-        return decode_cached_schema(dataset.schemas[version - 1])
+
+def get_current_schema(machine: CoordinatorMachine, name: str) -> bytes:
+    """Return the encoded schema that a request without a `snapshot` uses."""
+    dataset = machine.registry.get_dataset(name)
+    version = len(dataset.schemas)
+    if dataset.network_snapshot_id is not None:
+        version = machine.archive.get_network(dataset.network_snapshot_id).record.schema_version
+    return get_request_schema(dataset.schemas, version)
 
 
 def _list_systems(schema: Schema) -> list[str]:

@@ -2,12 +2,13 @@
 
 from collections import defaultdict
 from contextlib import suppress
-from typing import Any
+from typing import cast
 
 import msgspec
 
 from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.bodies import datasets as bodies
 from stickystats.coordinator.api.endpoints.analysts import describe_account, parse_quota_total
 from stickystats.coordinator.api.messages import (
     ApiRequest,
@@ -18,9 +19,11 @@ from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.commit.site_states import get_site_state
 from stickystats.coordinator.state.admission.group_versions import get_group_version
-from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultQuota
+from stickystats.coordinator.state.commands import DEFAULT_QUOTA, SetDefaultMargin, SetDefaultQuota
 from stickystats.coordinator.state.model import Account, Refused
+from stickystats.coordinator.state.registry.default_margin import get_default_margin
 from stickystats.privacy.amounts import convert_rho, format_amount
+from stickystats.protocol.analyst_names import get_name_key
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import get_policy_fields
 from stickystats.query.errors import quote_input
@@ -31,16 +34,14 @@ ROSTER_FORMAT = 1
 DEFAULT_DELTA = 1e-6
 
 
-class _DefaultQuota(msgspec.Struct, forbid_unknown_fields=True):
-    total: Any
-
-
-def _describe_policy(policy: Policy, caller: Caller) -> dict[str, Any]:
+def _describe_policy(policy: Policy, caller: Caller) -> bodies.Policy:
     """An analyst does not learn which other analysts a site has blocked."""
     names = [
-        name for name in policy.blocked_analysts if caller.is_administrator or name == caller.name
+        name
+        for name in policy.blocked_analysts
+        if caller.is_administrator or get_name_key(name) == get_name_key(caller.name)
     ]
-    return get_policy_fields(policy) | {"blocked_analysts": names}
+    return cast(bodies.Policy, get_policy_fields(policy) | {"blocked_analysts": names})
 
 
 def _get_delta(request: ApiRequest) -> float:
@@ -63,6 +64,7 @@ class DatasetHandlers:
             "GET /v1/datasets/{name}": self.get_dataset,
             "PUT /v1/datasets/{name}/default-quota": self.set_default_quota,
             "DELETE /v1/datasets/{name}/default-quota": self.reset_default_quota,
+            "PUT /v1/datasets/{name}/default-margin": self.set_default_margin,
             "GET /v1/rosters/{id}": self.get_roster,
         }
 
@@ -70,7 +72,7 @@ class DatasetHandlers:
         caller = await self._authenticator.authenticate_caller(request)
         names, delta = sorted(self._backend.machine.state.datasets), _get_delta(request)
         datasets = [self._describe_dataset(caller, name, delta) for name in names]
-        return create_json_response({"datasets": datasets})
+        return create_json_response(bodies.Datasets(datasets=datasets))
 
     async def get_dataset(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
@@ -81,7 +83,7 @@ class DatasetHandlers:
         await self._authenticator.authenticate_administrator(request)
         name = request.match_info["name"]
         self._backend.machine.registry.get_dataset(name)
-        fields = read_json(request, _DefaultQuota)
+        fields = read_json(request, bodies.NewDefaultQuota)
         total = parse_quota_total(name, fields.total)
         await self._backend.apply_command(SetDefaultQuota(name, total), request.call)
         return create_json_response(self._describe_default_quota(name))
@@ -92,6 +94,14 @@ class DatasetHandlers:
         await self._backend.apply_command(SetDefaultQuota(name, DEFAULT_QUOTA), request.call)
         return create_json_response(self._describe_default_quota(name))
 
+    async def set_default_margin(self, request: ApiRequest) -> ApiResponse:
+        await self._authenticator.authenticate_administrator(request)
+        name = request.match_info["name"]
+        self._backend.machine.registry.get_dataset(name)
+        command = SetDefaultMargin(name, read_json(request, bodies.NewDefaultMargin).margin)
+        await self._backend.apply_command(command, request.call)
+        return create_json_response(get_default_margin(self._backend.machine, name))
+
     async def get_roster(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_caller(request)
         text = request.match_info["id"]
@@ -99,7 +109,7 @@ class DatasetHandlers:
             roster = self._backend.machine.archive.get_roster(parse_id(text) or b"")
         except KeyError:
             raise Problem("not_found", f"there is no roster {quote_input(text)}") from None
-        members = [
+        members: list[bodies.Member] = [
             {
                 "name": member.name,
                 "signing_key": member.signing_key.hex(),
@@ -107,18 +117,17 @@ class DatasetHandlers:
             }
             for member in roster.members
         ]
-        return create_json_response(
-            {
-                "format": ROSTER_FORMAT,
-                "id": text.lower(),
-                "dataset": roster.dataset,
-                "lineage": roster.lineage.hex(),
-                "version": roster.version,
-                "members": members,
-            }
-        )
+        body: bodies.Roster = {
+            "format": ROSTER_FORMAT,
+            "id": text.lower(),
+            "dataset": roster.dataset,
+            "lineage": roster.lineage.hex(),
+            "version": roster.version,
+            "members": members,
+        }
+        return create_json_response(body)
 
-    def _describe_dataset(self, caller: Caller, name: str, delta: float) -> dict[str, Any]:
+    def _describe_dataset(self, caller: Caller, name: str, delta: float) -> bodies.Dataset:
         machine = self._backend.machine
         dataset = machine.registry.get_dataset(name)
         network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
@@ -139,6 +148,7 @@ class DatasetHandlers:
             "roster": dataset.roster_id.hex(),
             "pooled_max_colluding": mechanisms.get_max_colluding(dataset.roster_id),
             "default_quota": self._describe_default_quota(name),
+            "default_margin": get_default_margin(machine, name),
             "sites": [
                 self._describe_site(caller, site, name, accounts.get(site), delta)
                 for site in site_names
@@ -168,7 +178,7 @@ class DatasetHandlers:
             return "; ".join(reasons) or error.refusal.detail
         return None
 
-    def _describe_default_quota(self, name: str) -> dict[str, Any]:
+    def _describe_default_quota(self, name: str) -> bodies.DefaultQuota:
         machine = self._backend.machine
         total = machine.admission.ledger.quotas.get_default_total(name)
         return {
@@ -178,14 +188,14 @@ class DatasetHandlers:
 
     def _describe_site(
         self, caller: Caller, site: str, dataset_name: str, account: Account | None, delta: float
-    ) -> dict[str, Any]:
+    ) -> bodies.DatasetSite:
         registry = self._backend.machine.registry
         dataset, view = registry.get_dataset(dataset_name), registry.get_view(site, dataset_name)
         snapshot = None if view is None else view.snapshots.get(view.current_snapshot or "")
         total = dataset.totals.get(site, 0)
         coordinator = self._backend.host.application
         link = coordinator.get_link(site)
-        fields: dict[str, Any] = {
+        fields: bodies.DatasetSite = {
             "name": site,
             "state": get_site_state(coordinator, site, dataset_name, get_monotonic_ms()),
             "snapshot": None if view is None else view.current_snapshot,
@@ -193,7 +203,11 @@ class DatasetHandlers:
             "version": link.package_version,
             "protocol_version": get_group_version(self._backend.machine.state, site),
             "is_drifted": dataset_name in link.drifted_datasets,
-            "budget": {"unit": dataset.unit, **describe_account(total, account)},
+            "budget": {
+                "unit": dataset.unit,
+                "total": format_amount(total),
+                **describe_account(account),
+            },
             "policy": None if view is None else _describe_policy(view.policy, caller),
             "pooled_max_colluding": None if view is None else view.policy.pooled_max_colluding,
         }

@@ -4,12 +4,13 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
-from typing import Any
+from typing import cast
 
 import msgspec
 
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.bodies import releases as bodies
 from stickystats.coordinator.api.endpoints.releases import MAX_SCHEMA_RETRIES
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import (
@@ -23,14 +24,18 @@ from stickystats.coordinator.api.responses import (
     create_json_response,
     describe_earlier_release,
 )
+from stickystats.coordinator.server.canonicalization import CanonicalRequest
+from stickystats.coordinator.server.precise_answers import PreciseAnswer, select_precise_answer
 from stickystats.coordinator.server.summaries import Forecast, forecast_request
 from stickystats.coordinator.state.accounting.ledger import Demand
+from stickystats.coordinator.state.admission.question_index import get_question_key
 from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request, get_source_digest
+from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
@@ -76,12 +81,20 @@ def _find_policy_refusals(
     return [Refusal(key.code, key.detail, tuple(sites)) for key, sites in sites_by_refusal.items()]
 
 
+def _check_roster(machine: CoordinatorMachine, request: Request) -> None:
+    """The admission moves an old pin to a returning roster."""
+    dataset, network_id = machine.state.datasets[request.dataset], request.network_snapshot_id
+    if find_active_equivalent(machine.archive, dataset, network_id):
+        return machine.registry.check_dataset_is_open(request.dataset)
+    machine.registry.check_roster_is_active(network_id)
+
+
 def _find_admission_refusals(
     machine: CoordinatorMachine, command: Admit, request: Request, demand: Demand
 ) -> list[Refusal]:
     checks: list[Callable[[], object]] = [
-        partial(machine.admission.check_versions, command, request.network_snapshot_id),
-        partial(machine.registry.check_roster_is_active, request.network_snapshot_id),
+        partial(machine.admission.checks.check_versions, command, request.network_snapshot_id),
+        partial(_check_roster, machine, request),
         partial(machine.registry.check_snapshots_are_live, request.network_snapshot_id),
         partial(machine.admission.mechanisms.check_request, request),
         partial(machine.admission.check_budgets, request, demand),
@@ -101,9 +114,9 @@ def create_estimate(
     command: Admit,
     statistic_ids: Sequence[bytes],
     forecasts: Sequence[Forecast],
-) -> dict[str, Any]:
+) -> bodies.Estimate:
     """Return the body of an estimate. Changes nothing."""
-    admission, network_id = machine.admission, machine.admission.resolve_network(command)
+    admission, network_id = machine.admission, machine.admission.checks.resolve_network(command)
     release_id = get_release_id(network_id, statistic_ids)
     with suppress(Refused):  # `create_request` raises it again.
         source_digest = get_source_digest(command.source)
@@ -145,7 +158,7 @@ def create_estimate(
                 "definition": msgspec.Raw(definition),
                 "description": forecast.description,
                 "cell_count": forecast.cell_count,
-                forecast.unit: forecast.amount,
+                **cast(bodies.StatisticCost, {forecast.unit: forecast.amount}),
                 # A statistic that the request repeats is paid for once.
                 "cost": format_amount(unpaid_costs.pop(statistic_id, 0)),
                 "is_charged": statistic_id in charged_ids,
@@ -160,6 +173,7 @@ def create_estimate(
         "refusals": [
             {"code": item.code, "detail": item.detail, "sites": item.sites} for item in refusals
         ],
+        "more_precise": None,
     }
 
 
@@ -188,13 +202,33 @@ class EstimateHandlers:
             canonical = parsed.canonical
             dataset = self._backend.machine.registry.get_dataset(command.dataset)
             schema = get_request_schema(dataset.schemas, parsed.schema_version)
+            network_id = self._backend.machine.admission.checks.resolve_network(command)
+            sites = self._backend.machine.archive.get_network(network_id).record.sites
             forecasts = await self._queues.run_job(
                 caller.name,
                 sum(map(len, canonical.definitions)),
-                partial(forecast_request, canonical, command.site_count, schema),
+                partial(forecast_request, canonical, len(sites), schema),
             )
             machine = self._backend.machine
-            if not machine.admission.is_stale(command, machine.admission.resolve_network(command)):
+            if not machine.admission.checks.is_stale(
+                command, machine.admission.checks.resolve_network(command)
+            ):
                 estimate = create_estimate(machine, command, canonical.statistic_ids, forecasts)
+                estimate["more_precise"] = await self._find_precise_answer(
+                    caller.name, canonical, bytes.fromhex(estimate["snapshot"]), estimate["saved"]
+                )
                 return create_json_response(estimate)
         raise Problem("unavailable", "the dataset's schema or roster changed during the request")
+
+    async def _find_precise_answer(
+        self, analyst: str, request: CanonicalRequest, network_id: bytes, is_saved: bool
+    ) -> PreciseAnswer | None:
+        archive, definitions = self._backend.machine.archive, request.definitions
+        if not (answers := archive.list_answers(get_question_key(network_id, definitions))):
+            return None
+        site_count = len(archive.get_network(network_id).record.sites)
+        arguments = (definitions, request.expected_counts, site_count, answers, is_saved)
+        size_bytes = sum(map(len, definitions))
+        return await self._queues.run_job(
+            analyst, size_bytes, partial(select_precise_answer, *arguments)
+        )

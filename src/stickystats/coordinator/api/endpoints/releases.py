@@ -2,6 +2,8 @@
 
 import asyncio
 from collections import defaultdict
+from functools import lru_cache
+from urllib.parse import urlencode
 
 import msgspec
 import zstandard
@@ -9,6 +11,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.bodies.outcomes import OpenRelease
 from stickystats.coordinator.api.cache import SizedCache
 from stickystats.coordinator.api.messages import (
     MAX_INLINE_DOCUMENT_BYTES,
@@ -21,15 +24,21 @@ from stickystats.coordinator.api.overload import LoadShedder
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.requests import (
     get_idempotency_key,
+    get_view,
     get_wait_s,
     parse_id,
 )
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
 from stickystats.coordinator.api.waiting import WaitingSites
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
 from stickystats.coordinator.state.admission.refusals import select_refusal
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA
-from stickystats.coordinator.state.archive import Redirect, RefusedRelease, Saved
+from stickystats.coordinator.state.archive import (
+    Redirect,
+    RefusedRelease,
+    Saved,
+    get_idempotency_id,
+)
 from stickystats.coordinator.state.commands import (
     Admit,
     BindIdempotencyKey,
@@ -43,6 +52,7 @@ from stickystats.coordinator.state.drops.redirects import (
 )
 from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
+from stickystats.protocol.totals import FULL_VIEW
 from stickystats.query.errors import InvalidRequest
 from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
@@ -52,10 +62,12 @@ SUPERSESSION_POLL_INTERVAL_S = 0.05
 SITE_VIEW_TIMEOUT_S = 5.0
 SITE_VIEW_POLL_INTERVAL_S = 0.2
 CACHE_BYTES = 16 << 20
+MAX_CACHED_NETWORK_IDS = 16_384
 
 
-def _get_location(release_id: bytes) -> str:
-    return f"/v1/releases/{release_id.hex()}"
+def _get_location(release_id: bytes, view: str, **query: str) -> str:
+    query |= {} if view == FULL_VIEW else {"view": view}
+    return f"/v1/releases/{release_id.hex()}?{urlencode(query)}".removesuffix("?")
 
 
 def _parse_release_id(request: ApiRequest) -> bytes:
@@ -66,11 +78,6 @@ def _parse_release_id(request: ApiRequest) -> bytes:
 
 def _is_small(stored: bytes) -> bool:
     return bool(stored) and zstandard.frame_content_size(stored) <= MAX_INLINE_DOCUMENT_BYTES
-
-
-def _create_document_response(caller: Caller, release_id: bytes, stored: bytes) -> ApiResponse:
-    analyst = None if caller.is_administrator else caller.name
-    return ApiResponse(200, {}, stored if _is_small(stored) else b"", release_id, analyst)
 
 
 class ReleaseHandlers:
@@ -88,6 +95,7 @@ class ReleaseHandlers:
         self._expanded_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # By analyst.
         self._shedder = LoadShedder(lambda: backend.machine, backend.is_network_up)
         self.cache: SizedCache[bytes, bytes] = SizedCache(CACHE_BYTES)  # Of stored documents.
+        self._get_network_id = lru_cache(MAX_CACHED_NETWORK_IDS)(self._read_network_id)
 
     def get_routes(self) -> Routes:
         return {
@@ -100,16 +108,18 @@ class ReleaseHandlers:
         start_s = self._backend.loop.time()
         caller = await self._authenticator.identify_caller(request)
         deadline_s = start_s + get_wait_s(request)
-        key = get_idempotency_key(request)
+        key, view = get_idempotency_key(request), get_view(request)
         if (release_id := await self._admit_first_time(caller, request, key)) is None:
             await self._authenticator.confirm_token(caller.token_hash)
             release_id = await self._admit_request(caller, request, key)
         request.body = b""  # A long-poll lasts minutes.
         while isinstance(
-            result := await self._wait_for_response(caller, release_id, deadline_s), Redirect
+            result := await self._wait_for_response(caller, release_id, view, deadline_s), Redirect
         ):
             archive = self._backend.machine.archive
             release_id = follow_source(archive, release_id, request.source_digest)
+        if key is not None and request.parsed_body and result.release_id:
+            await self._rebind_released_key(caller, key, request.parsed_body, result.release_id)
         if (parsed := request.parsed_body) and any(orders := parsed.canonical.axis_indexes):
             header = {AXIS_INDEXES_HEADER: msgspec.json.encode(orders).decode()}
             result.headers = {**result.headers, **header}
@@ -119,21 +129,22 @@ class ReleaseHandlers:
         start_s = self._backend.loop.time()
         caller = await self._authenticator.authenticate_caller(request)
         deadline_s = start_s + get_wait_s(request)
-        release_id = _parse_release_id(request)
+        release_id, view = _parse_release_id(request), get_view(request)
         self._discount_repeat(caller, release_id)
-        result = await self._wait_for_response(caller, release_id, deadline_s, is_poll=True)
+        result = await self._wait_for_response(caller, release_id, view, deadline_s, is_poll=True)
         if not isinstance(result, Redirect):
             return result
         new_id = follow_analyst(self._backend.machine.archive, release_id, caller.name)
         wait_s = max(0.0, deadline_s - self._backend.loop.time())
         return create_json_response(
-            {"id": new_id.hex(), "status": "superseded", "waiting_for": []},
+            OpenRelease(id=new_id.hex(), status="superseded", waiting_for=[]),
             308,
-            {"Location": f"{_get_location(new_id)}?wait={wait_s:.3f}"},
+            {"Location": _get_location(new_id, view, wait=f"{wait_s:.3f}")},
         )
 
     async def cancel_release(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
+        request.administrator = caller.name if caller.is_administrator else ""
         command = CancelRelease(caller.name, _parse_release_id(request))
         await self._backend.apply_command(command, request.call)
         return ApiResponse(204, {}, b"")
@@ -147,6 +158,31 @@ class ReleaseHandlers:
             stored = archive.get_document(saved)
             self.cache.put(release_id, stored, len(stored))
         return stored
+
+    async def _rebind_released_key(
+        self, caller: Caller, key: str, parsed: ParsedBody, release_id: bytes
+    ) -> None:
+        """A waiting call misses the refusal that releases its key, if an equal request follows."""
+        idempotency_id = get_idempotency_id(caller.name, key)
+        if self._backend.machine.archive.get_idempotency(idempotency_id) is None:
+            fields = (parsed.get_request_digest(), self._get_network_id(release_id))
+            await self._backend.apply_command(BindIdempotencyKey(idempotency_id, *fields), None)
+
+    def _create_document_response(
+        self, caller: Caller, release_id: bytes, stored: bytes
+    ) -> ApiResponse:
+        analyst, headers = None if caller.is_administrator else caller.name, {}
+        registry = self._backend.machine.registry
+        if missing_sites := registry.list_missing_sites(self._get_network_id(release_id)):
+            headers["Missing-Sites"] = ", ".join(missing_sites)
+            headers["Access-Control-Expose-Headers"] = "Missing-Sites"
+        return ApiResponse(200, headers, stored if _is_small(stored) else b"", release_id, analyst)
+
+    def _read_network_id(self, release_id: bytes) -> bytes:
+        archive = self._backend.machine.archive
+        saved = archive.get_release(release_id)
+        assert isinstance(saved, Saved)
+        return archive.get_catalogue_entry(saved.number).network_snapshot_id
 
     async def _admit_first_time(
         self, caller: Caller, request: ApiRequest, key: str | None
@@ -228,7 +264,7 @@ class ReleaseHandlers:
         new_key = check_idempotency_key(machine.archive, command, parsed.get_request_digest())
         if new_key is None:
             return None
-        return BindIdempotencyKey(*new_key, machine.admission.resolve_network(command))
+        return BindIdempotencyKey(*new_key, machine.admission.checks.resolve_network(command))
 
     async def _wait_for_site_views(self, command: Admit, parsed: ParsedBody, wait_s: float) -> None:
         """Give a site that is reconnecting after a rollback time, or refuse without an entry."""
@@ -279,9 +315,11 @@ class ReleaseHandlers:
     def _find_saved_release(self, command: Admit, parsed: ParsedBody) -> bytes | None:
         """Return the id if `command` is a repeat that would change nothing, so needs no entry."""
         machine = self._backend.machine
-        network_id = machine.admission.resolve_network(command)
+        network_id = machine.admission.checks.resolve_network(command)
         # A repeat needs no restrictions, and their check would hash every definition again.
-        if machine.admission.is_stale(replace(command, older_schema_digests=None), network_id):
+        if machine.admission.checks.is_stale(
+            replace(command, older_schema_digests=None), network_id
+        ):
             return None
         if command.idempotency_key and check_idempotency_key(
             machine.archive, command, parsed.get_request_digest()
@@ -295,20 +333,22 @@ class ReleaseHandlers:
 
     def _is_saved_or_open(self, command: Admit, parsed: ParsedBody) -> bool:
         machine = self._backend.machine
-        release_id = parsed.get_release_id(machine.admission.resolve_network(command))
-        return machine.admission.is_admitted(release_id)
+        release_id = parsed.get_release_id(machine.admission.checks.resolve_network(command))
+        return machine.admission.checks.is_admitted(release_id)
 
     async def _wait_for_response(
-        self, caller: Caller, release_id: bytes, deadline_s: float, is_poll: bool = False
+        self, caller: Caller, release_id: bytes, view: str, deadline_s: float, is_poll: bool = False
     ) -> ApiResponse | Redirect:
         if (stored := self.cache.get(release_id)) is not None:
-            return _create_document_response(caller, release_id, stored)
+            return self._create_document_response(caller, release_id, stored)
         waiting_for: list[str] | None = None
         analyst = None if caller.is_administrator else caller.name
         while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
             if waiting_for is not None:
-                fields = {"id": release_id.hex(), "status": "pending", "waiting_for": waiting_for}
-                return create_json_response(fields, 202, {"Location": _get_location(release_id)})
+                fields = OpenRelease(id=release_id.hex(), status="pending", waiting_for=waiting_for)
+                return create_json_response(
+                    fields, 202, {"Location": _get_location(release_id, view)}
+                )
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
         if release is None:
@@ -325,4 +365,4 @@ class ReleaseHandlers:
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)
-        return _create_document_response(caller, release_id, stored)
+        return self._create_document_response(caller, release_id, stored)

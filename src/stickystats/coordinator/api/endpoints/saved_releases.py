@@ -16,7 +16,7 @@ from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
 from stickystats.coordinator.server.summaries import format_request
-from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.archive import Archive, Saved
 from stickystats.query.errors import quote_input
 
 
@@ -71,8 +71,11 @@ class SavedReleaseHandlers:
 
     def _get_number(self, release_id: str) -> int:
         """Return the number of a saved release in the catalogue."""
-        archive = self._backend.machine.archive
-        release = archive.get_release(parse_id(release_id) or b"")
-        if not isinstance(release, Saved):
-            raise Problem("not_found", f"there is no saved release {quote_input(release_id)}")
-        return release.number
+        return get_saved_release(self._backend.machine.archive, release_id).number
+
+
+def get_saved_release(archive: Archive, release_id: str) -> Saved:
+    release = archive.get_release(parse_id(release_id) or b"")
+    if not isinstance(release, Saved):
+        raise Problem("not_found", f"there is no saved release {quote_input(release_id)}")
+    return release

@@ -4,17 +4,23 @@ The last two report only whether a site is up. When it answered a round depends 
 """
 
 from collections.abc import Iterable
+from functools import partial
 from itertools import islice
-from typing import Any
 
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.bodies import releases as bodies
+from stickystats.coordinator.api.bodies.datasets import Site, Sites
+from stickystats.coordinator.api.bodies.outcomes import Status
+from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import (
     ApiRequest,
     ApiResponse,
     Routes,
 )
 from stickystats.coordinator.api.responses import create_json_response
+from stickystats.coordinator.server.search import Search
+from stickystats.coordinator.server.summaries import summarize_release
 from stickystats.coordinator.state.model import Request
 from stickystats.privacy.amounts import format_amount
 
@@ -22,9 +28,12 @@ MAX_LISTED_REQUESTS = 256
 
 
 class StatusHandlers:
-    def __init__(self, backend: Backend, authenticator: Authenticator) -> None:
+    def __init__(
+        self, backend: Backend, authenticator: Authenticator, queues: AnalystQueues
+    ) -> None:
         self._backend = backend
         self._authenticator = authenticator
+        self._queues = queues
 
     def get_routes(self) -> Routes:
         return {
@@ -35,38 +44,46 @@ class StatusHandlers:
         }
 
     async def get_liveness(self, request: ApiRequest) -> ApiResponse:
-        return create_json_response({"status": "ok"})
+        return create_json_response(Status(status="ok"))
 
     async def get_readiness(self, request: ApiRequest) -> ApiResponse:
         await self._backend.wait_for_read_barrier()
-        return create_json_response({"status": "ready"})
+        return create_json_response(Status(status="ready"))
 
     async def list_sites(self, request: ApiRequest) -> ApiResponse:
         await self._authenticator.authenticate_caller(request)
         down_sites = self._get_down_sites()
         names = sorted(self._backend.machine.state.sites)
-        sites = [{"name": name, "is_up": name not in down_sites} for name in names]
-        return create_json_response({"sites": sites})
+        sites = [Site(name=name, is_up=name not in down_sites) for name in names]
+        return create_json_response(Sites(sites=sites))
 
     async def list_pending(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
-        machine = self._backend.machine
-        pending: Iterable[Request]
-        if caller.is_administrator:
-            pending = (item for item in machine.state.requests.values() if item.active_requesters)
-            count = machine.admission.open_counts.total()
-        else:
-            pending = machine.admission.queue.list_requests(caller.name)
-            count = len(pending)
+        queue = self._backend.machine.admission.queue
+        release_ids = queue.list_release_ids(None if caller.is_administrator else caller.name)
+        count = queue.payer_counts.total() if caller.is_administrator else len(release_ids)
+        if id_prefix := request.query.get("id", "").lower():
+            release_ids = [item for item in release_ids if item.hex().startswith(id_prefix)]
+        requests = map(queue.find_request, release_ids)
+        pending: Iterable[Request] = (item for item in requests if item and item.active_requesters)
+        selected = None
+        if id_prefix:
+            selected = next(iter(pending), None)
+            pending = [selected] if selected else []
         down_sites = self._get_down_sites()
         releases = [
             self._describe_request(
-                item, item.active_requesters[0].analyst if caller.is_administrator else caller.name
+                item,
+                item.active_requesters[0].analyst if caller.is_administrator else caller.name,
+                down_sites,
             )
-            | {"down_sites": self._select_sites(item, down_sites)}
             for item in islice(pending, MAX_LISTED_REQUESTS)
         ]
-        return create_json_response({"count": count, "releases": releases})
+        if selected is not None:
+            job = partial(summarize_release, selected.definitions, Search((), ()))
+            statistics = await self._queues.run_job(caller.name, selected.size_bytes, job)
+            releases[0]["statistics"] = statistics or []
+        return create_json_response(bodies.PendingReleases(count=count, releases=releases))
 
     def _get_down_sites(self) -> set[str]:
         self._backend.host.wake()
@@ -77,7 +94,9 @@ class StatusHandlers:
         network = self._backend.machine.archive.get_network(request.network_snapshot_id)
         return sorted(sites & network.snapshots_by_site.keys())
 
-    def _describe_request(self, request: Request, analyst: str) -> dict[str, Any]:
+    def _describe_request(
+        self, request: Request, analyst: str, down_sites: set[str]
+    ) -> bodies.PendingRelease:
         return {
             "id": request.release_id.hex(),
             "dataset": request.dataset,
@@ -85,4 +104,5 @@ class StatusHandlers:
             "state": "reserved" if request.attempt else "waiting",
             "statistic_count": len(request.definitions),
             "cost": format_amount(sum(request.costs.values())),
+            "down_sites": self._select_sites(request, down_sites),
         }

@@ -26,7 +26,18 @@ from stickystats.query.limits import MAX_BODY_BYTES
 
 CLIENT_CLOSED_STATUS = 499
 ACCESS_CHECK_INTERVAL_S = 60.0
-_PUBLIC_ROUTES = ("GET /healthz", "GET /readyz")
+MAX_TRUSTED_TOKENS = 16_384
+MAX_PUBLIC_BODY_BYTES = 16 << 10
+_PUBLIC_ROUTES = frozenset(
+    {
+        "GET /healthz",
+        "GET /readyz",
+        "GET /v1/sign-on",
+        "POST /v1/sign-on/authorizations",
+        "POST /v1/sign-on/devices",
+        "POST /v1/sessions",
+    }
+)
 _RELEASE_REQUEST_ROUTES = ("POST /v1/releases", "POST /v1/estimates")
 
 
@@ -70,14 +81,19 @@ class RequestForwarder:
         self, route: str, request: web.Request, token_hash: bytes | None
     ) -> ApiResponse:
         has_body = request.body_exists and request.method in ("POST", "PUT", "PATCH")
+        if route in _PUBLIC_ROUTES:
+            # `Call-Id` is ignored, since the outcome of each id takes space on disk.
+            body = await read_body(request, MAX_PUBLIC_BODY_BYTES) if has_body else b""
+            return await self._replica.call_api(ApiRequest(route, None, {}, {}, None, body))
         prepaid_bytes = _get_upload_size(request) if has_body else 0
-        if route not in _PUBLIC_ROUTES:
-            if prepaid_bytes or time.monotonic() >= self._trust_deadlines_s.get(token_hash, 0):
-                response = await self._replica.call_api(CheckAccess(token_hash, prepaid_bytes))
-                if response.status >= 400:
-                    return response
-                self._trust_deadlines_s[token_hash] = time.monotonic() + ACCESS_CHECK_INTERVAL_S
-            set_authenticated(request, True)
+        if prepaid_bytes or time.monotonic() >= self._trust_deadlines_s.get(token_hash, 0):
+            response = await self._replica.call_api(CheckAccess(token_hash, prepaid_bytes))
+            if response.status >= 400:
+                return response
+            if len(self._trust_deadlines_s) >= MAX_TRUSTED_TOKENS:  # Each session adds one.
+                self._trust_deadlines_s.clear()
+            self._trust_deadlines_s[token_hash] = time.monotonic() + ACCESS_CHECK_INTERVAL_S
+        set_authenticated(request, True)
         body = await read_body(request) if has_body else b""
         # Of a repeated parameter, the first value counts.
         query = (

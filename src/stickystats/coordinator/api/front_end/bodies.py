@@ -28,30 +28,30 @@ INLINE_TIME_SHARE = 0.2
 INLINE_BURST_S = 0.05
 
 
-async def read_body(request: web.Request) -> bytes:
-    if (size_bytes := request.content_length or 0) > MAX_BODY_BYTES:
-        detail = f"the request's size in bytes is {size_bytes:,}; the limit is {MAX_BODY_BYTES:,}"
+async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> bytes:
+    if (size_bytes := request.content_length or 0) > max_bytes:
+        detail = f"the request's size in bytes is {size_bytes:,}; the limit is {max_bytes:,}"
         raise Problem("too_large", detail)
     if (encoding := request.headers.get("Content-Encoding", "identity")) != "identity":
         raise Problem("invalid_request", f"Content-Encoding {quote_input(encoding)} is unsupported")
     try:
         if request.content.is_eof():
-            return await _read_content(request.content)
+            return await _read_content(request.content, max_bytes)
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await _read_content(request.content)
+            return await _read_content(request.content, max_bytes)
     except TimeoutError:
         raise Problem("invalid_request", f"the body took over {BODY_TIMEOUT_S:g} s") from None
     except web.RequestPayloadError as error:
         raise Problem("invalid_request", f"the body is malformed: {error}") from None
 
 
-async def _read_content(content: StreamReader) -> bytes:
+async def _read_content(content: StreamReader, max_bytes: int) -> bytes:
     """Unlike `Request.read`, keep no copy: a request lives on while its connection is idle."""
     body = bytearray()
     while chunk := await content.readany():
         body += chunk
-        if len(body) > MAX_BODY_BYTES:
-            raise Problem("too_large", f"the body exceeds {MAX_BODY_BYTES:,} bytes")
+        if len(body) > max_bytes:
+            raise Problem("too_large", f"the body exceeds {max_bytes:,} bytes")
     return bytes(body)
 
 

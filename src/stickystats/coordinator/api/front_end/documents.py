@@ -3,13 +3,16 @@
 import asyncio
 import re
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from aiohttp import web
 
 from stickystats.coordinator.api.front_end.replica import ReplicaClient
 from stickystats.coordinator.api.messages import ApiResponse, ReadDocument
 from stickystats.coordinator.api.responses import Problem
+from stickystats.protocol.compression import compress_fragments
 from stickystats.protocol.document import expand_document
+from stickystats.protocol.totals import TOTALS_VIEW, extract_totals
 from stickystats.runtime.net.congestion import restart_bbr
 
 CHUNK_BYTES = 128 << 10
@@ -26,6 +29,18 @@ _ZSTD_HEADERS = {**_HEADERS, "Content-Encoding": "zstd"}
 _ZSTD_CODING = re.compile(r"zstd(\s*;\s*q=(1(\.0*)?|0\.0*[1-9]\d*))?", re.IGNORECASE)
 
 
+class _Representation(NamedTuple):
+    is_totals: bool
+    is_compressed: bool
+
+    def convert_document(self, stored: bytes) -> bytes:
+        """The stored form is one Zstandard frame, which a client can get as it is."""
+        if not self.is_totals:
+            return stored if self.is_compressed else expand_document(stored)
+        totals = extract_totals(expand_document(stored))
+        return compress_fragments([totals], 1) if self.is_compressed else totals
+
+
 @dataclass(slots=True)
 class _Transfer:
     document: asyncio.Future[bytes]
@@ -36,7 +51,7 @@ class _Transfer:
 class DocumentSender:
     def __init__(self, replica: ReplicaClient) -> None:
         self._replica = replica
-        self._transfers: dict[tuple[bytes, bool], _Transfer] = {}  # By id and `is_compressed`.
+        self._transfers: dict[tuple[bytes, _Representation], _Transfer] = {}  # By release id.
 
     async def send_document(
         self, request: web.Request, response: ApiResponse
@@ -44,14 +59,15 @@ class DocumentSender:
         # On a connection older than 10 s, BBR would limit this response's window for 200 ms.
         if (stream := request.get_extra_info("socket")) is not None:
             restart_bbr(stream)
-        # The stored form is one Zstandard frame, which such a client gets as it is.
         is_compressed = _accepts_zstd(request)
+        representation = _Representation(request.query.get("view") == TOTALS_VIEW, is_compressed)
         headers = {**response.headers, **(_ZSTD_HEADERS if is_compressed else _HEADERS)}
         if response.body:
-            body = response.body if is_compressed else expand_document(response.body)
-            return web.Response(body=body, headers=headers)
+            return web.Response(
+                body=representation.convert_document(response.body), headers=headers
+            )
         deadline_s = asyncio.get_running_loop().time() + QUEUE_TIMEOUT_S
-        key, analyst = (response.release_id, is_compressed), response.limited_analyst
+        key, analyst = (response.release_id, representation), response.limited_analyst
         while key not in self._transfers:
             if self._has_capacity(analyst):
                 self._transfers[key] = _Transfer(
@@ -69,13 +85,11 @@ class DocumentSender:
             if not transfer.reader_count:
                 self._transfers.pop(key).document.cancel()
 
-    async def _read_body(self, release_id: bytes, is_compressed: bool) -> bytes:
+    async def _read_body(self, release_id: bytes, representation: _Representation) -> bytes:
         response = await self._replica.call_api(ReadDocument(release_id))
         if response.status != 200:
             raise Problem("unavailable", "this replica cannot read its state")
-        if is_compressed:
-            return response.body
-        return await asyncio.to_thread(expand_document, response.body)
+        return await asyncio.to_thread(representation.convert_document, response.body)
 
     def _has_capacity(self, analyst: str | None) -> bool:
         own_count = sum(transfer.analyst == analyst for transfer in self._transfers.values())
@@ -103,9 +117,9 @@ async def _stream_document(
 ) -> web.StreamResponse:
     response = web.StreamResponse(headers=headers)
     response.content_length = len(document)
-    await response.prepare(request)
     view = memoryview(b"" if request.method == "HEAD" else document)
     try:
+        await response.prepare(request)
         for offset in range(0, len(view), CHUNK_BYTES):
             async with asyncio.timeout(CHUNK_TIMEOUT_S):
                 await response.write(view[offset : offset + CHUNK_BYTES])

@@ -11,12 +11,14 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import NamedTuple
 
 from stickystats.coordinator.commit.assembly.slices import ROUND_RETENTION_MS
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.rounds import Round
 from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.model import Request
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Message, Position
@@ -26,7 +28,7 @@ ORDER_TIMEOUT_MS = 5000.0
 ORDER_BYTES_PER_MS = 4000  # Of sealed replies. It extends the timeout of a large order.
 
 
-class OrderedRelease(Message, frozen=True):
+class OrderedRelease(NamedTuple):
     release_id: bytes
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
@@ -34,13 +36,16 @@ class OrderedRelease(Message, frozen=True):
 
 class Order(Message, frozen=True, tag=1):
     call_id: bytes
-    releases: list[OrderedRelease]  # In the order of the commit call.
+    # In the order of the commit call. A follower has their definitions in its own state.
+    release_ids: tuple[bytes, ...]
     collectors: tuple[str, ...]
-    assignments: dict[str, tuple[int, int]]  # By assembler, a start and stop index in `releases`.
+    assignments: dict[
+        str, tuple[int, int]
+    ]  # By assembler, a start and stop index in `release_ids`.
     is_due: bool  # Every site has answered the leader. Only the assemblers get this second order.
 
 
-def create_assembly_job(archive: Archive, release: OrderedRelease) -> AssemblyJob:
+def create_assembly_job(archive: Archive, release: OrderedRelease | Request) -> AssemblyJob:
     record = archive.get_network(release.network_snapshot_id).record
     return AssemblyJob(
         release_id=release.release_id,
@@ -55,26 +60,21 @@ def create_assembly_job(archive: Archive, release: OrderedRelease) -> AssemblyJo
 def create_batch_job(
     archive: Archive,
     order: Order,
-    indexes: range,
+    requests: list[Request],
     replies: list[bytes],
     combined_shares: bytes = b"",
 ) -> BatchJob:
-    releases = order.releases[indexes.start : indexes.stop]
-    jobs = [create_assembly_job(archive, release) for release in releases]
-    release_ids = tuple(release.release_id for release in order.releases)
-    return BatchJob(order.call_id, jobs, replies, combined_shares, release_ids)
+    jobs = [create_assembly_job(archive, request) for request in requests]
+    return BatchJob(order.call_id, jobs, replies, combined_shares, order.release_ids)
 
 
 def _create_order(commit_round: Round) -> Order:
-    releases = [
-        OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
-        for request in (attempt.request for attempt in commit_round.attempts)
-    ]
-    names, parts = commit_round.followers, list_parts(len(commit_round.links), len(releases))
+    ids = tuple([attempt.request.release_id for attempt in commit_round.attempts])
+    names, parts = commit_round.followers, list_parts(len(commit_round.links), len(ids))
     count = min(len(names), len(parts))
     starts = [parts[index * len(parts) // count].start for index in range(count)]
-    assignments = dict(zip(names[:count], pairwise([*starts, len(releases)]), strict=True))
-    return Order(commit_round.call_id, releases, names, assignments, not commit_round.unanswered)
+    assignments = dict(zip(names[:count], pairwise([*starts, len(ids)]), strict=True))
+    return Order(commit_round.call_id, ids, names, assignments, not commit_round.unanswered)
 
 
 @dataclass(slots=True)
@@ -135,9 +135,8 @@ class Assemblies:
                 self._followers.send_message(name, order)
         else:
             replies = [commit_round.sealed_replies[link] for link in links]
-            self._start_job(
-                create_batch_job(self._archive, order, range(len(order.releases)), replies)
-            )
+            requests = [attempt.request for attempt in commit_round.attempts]
+            self._start_job(create_batch_job(self._archive, order, requests, replies))
         self.pending[order.call_id] = Assembly(
             order,
             dict(enumerate(commit_round.attempts)),

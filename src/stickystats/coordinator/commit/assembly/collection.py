@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.commit.assembly.assignment import Order, create_batch_job
 from stickystats.coordinator.commit.assembly.slices import ROUND_RETENTION_MS
-from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import Request
 from stickystats.protocol import seal
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import Message, encode, get_collector
@@ -58,6 +59,7 @@ class _Collection:
     order: Order
     sites: tuple[str, ...]  # The roster.
     release_indexes: range  # Of the documents that this replica assembles.
+    requests: list[Request]  # Of `release_indexes`.
     own_slice: _Replies
     all_slices: _Replies  # Of `release_indexes` only.
     deadline_ms: float
@@ -67,11 +69,11 @@ class ReplyCollector:
     def __init__(
         self,
         group: Group,
-        get_archive: Callable[[], Archive],
+        get_machine: Callable[[], CoordinatorMachine],
         start_job: Callable[[BatchJob], None],
     ) -> None:
         self._group = group
-        self._get_archive = get_archive
+        self._get_machine = get_machine
         self._start_job = start_job
         # What arrives before its order. By sender, so that no site can displace another's replies.
         self._early_replies: dict[str, RecentCalls[bytes]] = defaultdict(RecentCalls)
@@ -87,22 +89,24 @@ class ReplyCollector:
         if collection or order.call_id in self._first_indexes:
             return
         # The leader repeats a release's commit only after it has abandoned the earlier round.
-        release_ids = {release.release_id for release in order.releases}
+        release_ids = set(order.release_ids)
         for call_id, earlier in list(self._collections.items()):
-            if any(release.release_id in release_ids for release in earlier.order.releases):
+            if not release_ids.isdisjoint(earlier.order.release_ids):
                 del self._collections[call_id]
         [own_name] = set(order.collectors).difference(self._group.peer_names)
-        archive = self._get_archive()
-        network_ids = [release.network_snapshot_id for release in order.releases]
-        if not all(map(archive.find_network, network_ids)):  # This replica is behind.
+        machine = self._get_machine()
+        requests = list(filter(None, map(machine.state.requests.get, order.release_ids)))
+        if len(requests) < len(order.release_ids):  # This replica is behind, or one has ended.
             return self._report_failure(order, own_name)
-        sites = archive.get_network(network_ids[0]).record.sites
+        sites = machine.archive.get_network(requests[0].network_snapshot_id).record.sites
         own_sites = [site for site in sites if get_collector(order.collectors, site) == own_name]
         indexes = range(*order.assignments.get(own_name, (0, 0)))
         if not own_sites and not indexes:
             return
         replies = (_Replies(set(own_sites)), _Replies(set(sites if indexes else ())))
-        self._collections[order.call_id] = _Collection(order, sites, indexes, *replies, deadline_ms)
+        self._collections[order.call_id] = _Collection(
+            order, sites, indexes, requests[indexes.start : indexes.stop], *replies, deadline_ms
+        )
         for site in own_sites:
             if sealed := self._early_replies[site].pop_item(order.call_id):
                 self.add_reply(site, order.call_id, sealed, now_ms)
@@ -149,7 +153,7 @@ class ReplyCollector:
     def _distribute_slice(self, collection: _Collection) -> None:
         order, replies, site_count = collection.order, collection.own_slice, len(collection.sites)
         shares = seal.combine_shares(replies.shares, site_count).tobytes()
-        starts = [part.start for part in seal.list_parts(site_count, len(order.releases))]
+        starts = [part.start for part in seal.list_parts(site_count, len(order.release_ids))]
         parts = {
             site: seal.split_parts(ciphertext, len(starts))
             for site, ciphertext in replies.ciphertexts.items()
@@ -169,9 +173,9 @@ class ReplyCollector:
         if is_new and not replies.missing_sites:
             shares = seal.combine_shares(replies.shares, len(sites)).tobytes()
             ciphertexts = [replies.ciphertexts[site] for site in sites]
-            order, indexes = collection.order, collection.release_indexes
+            order, requests = collection.order, collection.requests
             self._start_job(
-                create_batch_job(self._get_archive(), order, indexes, ciphertexts, shares)
+                create_batch_job(self._get_machine().archive, order, requests, ciphertexts, shares)
             )
 
     def _record_progress(self, collection: _Collection, now_ms: float) -> None:

@@ -8,6 +8,7 @@ limit is not reached, and each attempt is a batch of one that leaves at once. No
 batch is in progress.
 
 Light and heavy releases have a `Batcher` each, so a light release never waits for a heavy one.
+A release with events is a batch by itself.
 """
 
 import math
@@ -26,6 +27,11 @@ MAX_QUEUEING_DELAY_MS = 1000.0
 RECENT_BATCH_COUNT = 3
 # A larger batch saves little more. It takes longer by its size alone, which looks like queueing.
 EFFICIENT_BATCH_ATTEMPTS = 64
+# Under load a few percent of the releases would cause half of the batches, so the heavy ones get a
+# longer interval: one more per this many started light attempts, up to both limits.
+LIGHT_ATTEMPTS_PER_EXTRA_INTERVAL = 32
+MAX_EXTRA_INTERVAL_COUNT = 2
+MAX_EXTRA_INTERVAL_MS = 250.0
 BURST_MS = 150.0
 MAX_BATCH_DEFINITION_BYTES = 2**20
 MAX_BATCH_VALUES = MAX_CELLS // 2  # Per site.
@@ -62,31 +68,36 @@ class BatchInterval:
         return max(min_interval_ms, min(interval_ms, self._efficient_interval_ms))
 
 
+def get_heavy_interval_ms(interval_ms: float, light_count: int) -> float:
+    extra_count = min(light_count // LIGHT_ATTEMPTS_PER_EXTRA_INTERVAL, MAX_EXTRA_INTERVAL_COUNT)
+    return interval_ms + min(extra_count * interval_ms, MAX_EXTRA_INTERVAL_MS)
+
+
 class Batcher:
     def __init__(self) -> None:
         self._waiting: list[Attempt] = []
-        self._started_count = 0
+        self.started_count = 0
         self._next_batch_ms = -math.inf
 
     def add_attempt(self, attempt: Attempt) -> None:
         self._waiting.append(attempt)
 
     def remove_attempt(self, attempt: Attempt) -> None:
-        if attempt.phase == "waiting":
+        if attempt.phase == "batching":
             self._waiting.remove(attempt)
         else:
-            self._started_count -= 1
+            self.started_count -= 1
 
     def get_ready_ms(self) -> float:
         """Return the time from which a batch may start."""
-        return self._next_batch_ms if self._started_count else -math.inf
+        return self._next_batch_ms if self.started_count else -math.inf
 
     def get_deadline_ms(self) -> float:
         return self.get_ready_ms() if self._waiting else math.inf
 
     def take_attempts(self) -> list[Attempt]:
         attempts, self._waiting = self._waiting, []
-        self._started_count += len(attempts)
+        self.started_count += len(attempts)
         return attempts
 
     def record_batch(self, interval_ms: float, now_ms: float) -> None:
@@ -100,7 +111,7 @@ def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[
     size_bytes = value_count = 0
     for attempt in sorted(attempts, key=lambda item: item.request.value_count > MAX_BATCH_VALUES):
         request_bytes = attempt.request.size_bytes + network_bytes
-        request_bytes += sum(map(len, attempt.request.vote_signatures.values()))
+        request_bytes += sum(map(len, attempt.request.votes.signatures.values()))
         request_bytes += sum(len(encode(item)) for item in attempt.request.restrictions)
         if batch and (
             len(batch) == MAX_BATCH_ATTEMPTS

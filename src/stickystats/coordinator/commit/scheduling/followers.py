@@ -18,6 +18,10 @@ RECENT_PROGRESS_MS = 500.0
 MAX_UNDELEGATED_ACTIVE_COUNT = 100  # With more attempts, the leader's event loop bounds the rate.
 
 
+def count_slices(site_count: int) -> int:
+    return math.ceil(site_count / SITES_PER_SLICE)
+
+
 def should_leader_assemble(value_count: int, active_count: int, site_count: int) -> bool:
     """A large document would take longer to reach the leader than to assemble there.
 
@@ -48,7 +52,7 @@ class Followers:
         """Return a follower per slice, by ascending `pending_counts`, or none at low load."""
         if active_count * site_count < MIN_DELEGATED_LOAD:
             return ()
-        slice_count = math.ceil(site_count / SITES_PER_SLICE)
+        slice_count = count_slices(site_count)
         names = [name for name in self._names if self._is_usable(name, slice_count, now_ms)]
         return tuple(sorted(names, key=pending_counts.__getitem__)[:slice_count])
 

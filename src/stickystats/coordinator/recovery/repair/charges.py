@@ -1,7 +1,7 @@
 """Converts the sites' records of a lost release to log entries that name each draw's payer.
 
-A draw's payer is in the signed decision of the site's first commit with that draw. A commit without
-a decision, by version 0.6.0 or an earlier one or from a site's restore, has only its analyst.
+A draw that a site's restore has charged has a `SignedPayer`. Any other's payer is in the signed
+decision of the site's first commit with that draw. Versions up to 0.6.0 recorded only an analyst.
 """
 
 from collections import defaultdict
@@ -9,11 +9,18 @@ from collections.abc import Iterable, Iterator
 
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork
+from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.state.accounting.restrictions import create_restrictions
 from stickystats.coordinator.state.commands import CopiedRelease
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import select_later_dates
-from stickystats.protocol.messages import Decision, EarlierPayer, ReleaseOrigin, get_restricted_ids
+from stickystats.protocol.messages import (
+    NO_PAYER,
+    Decision,
+    EarlierPayer,
+    ReleaseOrigin,
+    get_restricted_ids,
+)
 from stickystats.protocol.repair_messages import CommitRecord
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.statistics.pooled import read_mechanism
@@ -21,12 +28,10 @@ from stickystats.query.statistics.pricing import get_definition_cost
 
 
 def create_copies(
-    machine: CoordinatorMachine,
-    reader: CommitReader,
-    lost: LostRelease,
-    network: FoundNetwork | None,
+    run: RepairRun, reader: CommitReader, lost: LostRelease, network: FoundNetwork | None
 ) -> Iterator[CopiedRelease]:
     """Yield one entry per group of sites that agree, so each changes only its own account."""
+    machine = run.machine
     for (name, definitions), records in lost.group_records().items():
         try:
             unit = machine.state.datasets[name].unit
@@ -34,12 +39,17 @@ def create_copies(
         except InvalidRequest:
             continue
         first = _select_record(records.values())
-        decision = find_decision(machine, lost) or Decision("")
+        decision = find_decision(machine, lost) or NO_PAYER
         aborts = [site for site, attempt in lost.aborts if attempt >= first.attempt]
         # An abandoned pooled release costs no quota. An abort is unsigned, so it needs two sites.
         if read_mechanism(definitions[0]) and len(records.keys() & aborts) >= min(2, len(records)):
-            decision = Decision("")
-        other_payers = _list_other_payers(machine, reader, lost, records, decision)
+            decision = NO_PAYER
+            paid_records = {
+                site: item for site, item in records.items() if _find_site_decision(lost, site)
+            }
+        else:
+            paid_records = records
+        other_payers = _list_other_payers(run, reader, lost, paid_records, decision)
         times_ms = {site: record.time_ms for site, record in records.items()}
         time_ms = min(times_ms.values())
         yield CopiedRelease(
@@ -89,7 +99,7 @@ def _find_logged_decision(machine: CoordinatorMachine, lost: LostRelease) -> Dec
         and record.restricted_ids == get_restricted_ids(request.restrictions, site)
         for site, record in lost.records.items()
     )
-    return Decision(request.analyst, request.earlier_payers) if is_match else None
+    return Decision(request.analyst, request.votes.earlier_payers) if is_match else None
 
 
 def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
@@ -97,18 +107,36 @@ def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
     return min(records, key=lambda record: (not record.decision, record.is_restored))
 
 
+def _find_site_decision(lost: LostRelease, site: str) -> Decision | None:
+    """Return the decision of the site's first commit, unless that is of the selected attempt."""
+    if not lost.is_verified or site not in lost.first_decisions:
+        return None
+    attempt, decision = lost.first_decisions[site]
+    if attempt == _select_record(lost.records.values()).attempt:
+        return None
+    is_pooled = read_mechanism(lost.records[site].definitions[0])
+    return NO_PAYER if is_pooled and (site, attempt) in lost.aborts else decision
+
+
 def _list_other_payers(
-    machine: CoordinatorMachine,
+    run: RepairRun,
     reader: CommitReader,
     lost: LostRelease,
-    sites: Iterable[str],
+    records: dict[str, CommitRecord],
     decision: Decision,
 ) -> tuple[EarlierPayer, ...]:
     groups, decisions = defaultdict(list), {lost: decision}
-    for site, drawn_id, first in reader.list_first_releases(lost, sites if decision.payer else ()):
+    datasets, verify_payers = run.machine.state.datasets, run.services.signer.verify_payers
+    signed_payers = {
+        site: verify_payers(site, datasets[record.dataset], record)
+        for site, record in records.items()
+    }
+    for site, drawn_id, first in reader.list_first_releases(lost, records):
         if first not in decisions:
-            decisions[first] = find_decision(machine, first) or decision
-        payer = decisions[first if site in first.records else lost].get_payer(site, drawn_id)
+            decisions[first] = find_decision(run.machine, first) or decision
+        source = first if site in first.records else lost
+        first_decision = _find_site_decision(source, site) or decisions[source]
+        payer = signed_payers[site].get(drawn_id, first_decision.get_payer(site, drawn_id))
         if payer != decision.payer:
             groups[payer, drawn_id].append(site)
     return tuple(EarlierPayer(*key, tuple(names)) for key, names in groups.items())

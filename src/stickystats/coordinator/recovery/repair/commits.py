@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.recovery.repair.run import RepairRun, Task
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
+from stickystats.protocol.messages import Decision
 from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
 from stickystats.query.identity import list_drawn_ids
 
@@ -33,6 +34,8 @@ class LostRelease:
     ] = ()  # Each site and attempt with an abort after its commit.
     is_verified: bool = False  # `records` has only those that match `release_id`.
     records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
+    # By site: the attempt and decision of its first signed commit. `records` has the last commit.
+    first_decisions: dict[str, tuple[int, Decision]] = field(default_factory=dict)
 
     def group_records(self) -> dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]]:
         """Return them by dataset and definitions, and then by site in roster order."""
@@ -97,7 +100,6 @@ class CommitReader:
             for site, page in pages.items():
                 if page.has_lost_time:
                     self.sites_with_lost_time.add(site)
-                unsettled = self._state.sites[site].unsettled_attempts
                 events = [
                     item for item in page.events if item.supersedes or item.release_id in lost_ids
                 ]
@@ -108,8 +110,9 @@ class CommitReader:
                         bare_charges.append((site, event))
                     elif event.release_id in lost_ids and (
                         event.attempt in self._state.reopened_attempts
-                        # A commit or a settlement that is in progress logs its own charges.
-                        or not (event.attempt in open_attempts or event.attempt in unsettled)
+                        # A commit in progress logs its own charges. A settlement may not: if
+                        # the lost entries had one, the site can have forgotten the attempt.
+                        or event.attempt not in open_attempts
                     ):
                         self._add_event(site, event, votes[site])
             cursors = {
@@ -189,6 +192,8 @@ class CommitReader:
         previous = release.records.get(site)
         if previous and _list_draw_keys(site, previous) != _list_draw_keys(site, record):
             return
+        if previous and record.is_restored and not previous.is_restored:
+            return  # The site had forgotten its commit, which has the values and the decision.
         if not is_valid or dataset is None or site not in dataset.account_offsets:
             return
         is_authentic = self._run.services.signer.is_decision_authentic
@@ -196,6 +201,8 @@ class CommitReader:
             record.attempt, release.release_id, record.decision
         ):
             record = replace(record, decision=None)
+        if record.decision:
+            release.first_decisions.setdefault(site, (record.attempt, record.decision))
         release.records[site], release.is_verified = record, False
         for key in _list_draw_keys(site, record):
             self._first_releases.setdefault(key, release)

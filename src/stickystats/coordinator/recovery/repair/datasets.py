@@ -9,6 +9,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Name, SchemaPart
+from stickystats.protocol.policy import list_policy_roster_ids
 from stickystats.protocol.repair_messages import JoinedDataset
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.protocol.schema_transfer import SchemaDownload
@@ -72,10 +73,11 @@ def _fetch_schema(run: RepairRun, site: str, name: str, digest: bytes) -> Task[b
 def _copy_approved_rosters(
     run: RepairRun, site: str, name: str, joined: JoinedDataset
 ) -> Task[None]:
-    """The site's own restore needs them, and also the one that its pooled setting names."""
+    """The site's own restore needs them, and also those that its policy names."""
     machine = run.machine
-    if (view := machine.registry.get_view(site, name)) and view.policy.pooled_roster_id:
-        yield from copy_roster(run, site, view.policy.pooled_roster_id)
+    if view := machine.registry.get_view(site, name):
+        for roster_id in list_policy_roster_ids(view.policy):
+            yield from copy_roster(run, site, roster_id)
     for roster_id in joined.roster_versions:
         roster = yield from copy_roster(run, site, roster_id)
         dataset = machine.state.datasets[name]

@@ -14,6 +14,7 @@ from stickystats.coordinator.state.commands import (
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
+from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
 from stickystats.privacy.amounts import parse_amount
 from stickystats.query.identity import get_statistic_id, hash_fields
 
@@ -64,7 +65,9 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         else:
             continue
         costs: dict[str, Counter[str]] = defaultdict(Counter)  # By payer, then site.
-        draws = machine.admission.add_finished_request(request, release.document)
+        draws = machine.admission.catalogue.add_finished_request(
+            request, release.document, release.decision
+        )
         for drawn_id, (sites, cost) in draws.items():
             for site in sites:
                 costs[release.decision.get_payer(site, drawn_id)][site] += cost
@@ -84,10 +87,9 @@ def _create_request(release: CopiedRelease) -> Request:
         dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
         [Requester(release.origin.analyst, release.origin.purpose)],
         attempt=release.origin.attempt,
-        is_quota_per_site=True,
-        vote_time_ms=release.origin.time_ms,
-        site_times_ms=release.site_times_ms,
         restrictions=release.restrictions,
+        quota=QuotaReservation(is_per_site=True),
+        votes=RecordedVotes(time_ms=release.origin.time_ms, site_times_ms=release.site_times_ms),
     )
 
 

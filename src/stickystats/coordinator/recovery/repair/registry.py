@@ -6,6 +6,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Dataset
 from stickystats.coordinator.state.registry import schemas
+from stickystats.coordinator.state.registry.returning_rosters import index_rosters
 from stickystats.protocol.messages import UsedNetwork
 from stickystats.protocol.roster import Roster, check_roster, get_roster_id
 from stickystats.query.schema.model import decode_schema
@@ -41,6 +42,9 @@ def record_networks(machine: CoordinatorMachine, command: commands.RecordNetwork
         if roster := find_recordable_roster(machine, used):
             roster_id = machine.archive.put_roster(roster)
             machine.registry.create_network(used.dataset, roster_id, used.snapshots)
+            if machine.state.rules_version >= 2:  # A rollback can lose a drop and the return.
+                active_id = machine.state.datasets[used.dataset].roster_id
+                index_rosters(machine.archive, active_id, roster_id)
 
 
 def find_recordable_roster(machine: CoordinatorMachine, used: UsedNetwork) -> Roster | None:
@@ -76,6 +80,7 @@ def _add_dataset(machine: CoordinatorMachine, command: commands.RecoverDataset) 
     state.datasets[name] = dataset
     if existing is not None:
         dataset.default_quota = existing.default_quota
+        dataset.default_margin = existing.default_margin
     if existing is not None and existing.proposed_roster_id is not None:
         proposed = archive.get_roster(existing.proposed_roster_id)
         dataset.proposed_roster_id = archive.put_roster(replace(proposed, lineage=command.lineage))

@@ -66,7 +66,7 @@ class ReleaseCopier:
                         yield from self._networks.find_network(first)
                 network = yield from self._networks.find_network(lost)
                 roster_id = self._check_document(lost, network)
-                for entry in create_copies(self._run.machine, reader, lost, network):
+                for entry in create_copies(self._run, reader, lost, network):
                     groups[roster_id, tuple(entry.snapshots)].append(_Copy(lost, entry))
             for (roster_id, _), copies in groups.items():
                 for batch in _split_batches(copies):
@@ -201,12 +201,20 @@ class ReleaseCopier:
         run.add_problem(entry.snapshots, cause, 1)
 
     def _is_charge_pending(self, entry: CopiedRelease) -> bool:
-        """Return whether `entry` has no release, and an attempt with a payer can still log it."""
+        """Return whether `entry` has no release, and an attempt with a payer can still log it.
+
+        A reopened attempt may not: lost entries can have closed it, and the site forgotten it.
+        """
         if entry.origin.release_id:
             return False
-        unsettled = self._state.sites[min(entry.snapshots)].unsettled_attempts
+        state, reopened = self._state, self._state.reopened_attempts
+        unsettled = state.sites[min(entry.snapshots)].unsettled_attempts.keys() - reopened.keys()
         pending = [self._archive.get_unsettled_attempt(number).definitions for number in unsettled]
-        pending += [item.definitions for item in self._state.requests.values() if item.is_decided]
+        pending += [
+            request.definitions
+            for request in state.requests.values()
+            if request.is_decided and request.attempt not in reopened
+        ]
         return not all(map(set(entry.definitions).isdisjoint, pending))
 
     def _log_batch(self, entries: list[CopiedRelease]) -> Task[None]:

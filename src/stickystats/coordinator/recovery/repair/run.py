@@ -61,6 +61,7 @@ class RepairRun:
         self.now_ms = now_ms
         self.output: list[tuple[Peer, bytes]] = []
         self.failed_sites: set[str] = set()  # They get no further query in this run.
+        self.answered_sites: set[str] = set()
         self.queried_sites: list[str] = []  # Those for which the run waits now.
 
     def add_problem(self, sites: Iterable[str], cause: str, release_count: int = 0) -> None:
@@ -87,6 +88,7 @@ class RepairRun:
         if answer.query_id == self._call_id:
             self.services.get_link(site).record_position(answer.position)
             self._answers[site] = answer.body
+            self.answered_sites.add(site)
 
     def list_awaited_sites(self) -> list[str]:
         unanswered_sites = [site for site in self.queried_sites if site not in self._answers]
@@ -165,14 +167,20 @@ class RepairRun:
         return [self._documents[index] for index in range(len(jobs))]
 
     def _is_connected(self, link: Link) -> bool:
-        """A late status is tolerated only of a member whose next one would not start a run."""
+        """A late status is tolerated only of a member whose next one would not start a run.
+
+        It is not while a site's restore waits for this run to end.
+        """
+        if link.is_up(self.now_ms):
+            return True
         state, get_roster = self.machine.state, self.machine.archive.get_roster
-        if state.needs_repair(link.name) or not any(
+        is_member = any(
             link.name in get_roster(dataset.proposed_roster_id or dataset.roster_id).site_names
             for dataset in state.datasets.values()
-        ):
-            return link.is_up(self.now_ms)
-        return bool(link.replicas) and link.is_serving
+        )
+        links = (link, *map(self.services.get_link, self.answered_sites))
+        is_tolerated = is_member and not state.needs_repair(link.name)
+        return is_tolerated and bool(link.replicas) and all(item.is_serving for item in links)
 
     def _start_call(self) -> bytes:
         self._call_count += 1

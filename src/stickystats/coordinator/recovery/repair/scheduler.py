@@ -15,6 +15,7 @@ from stickystats.coordinator.recovery.repair.run import (
     RepairRun,
     Task,
 )
+from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.state.commands import FinishRepair
 from stickystats.protocol.repair_messages import RepairReport
 from stickystats.query.identity import hash_fields
@@ -64,6 +65,9 @@ class RepairScheduler:
             self.deadline_ms = now_ms
         request.polled_ms = now_ms
         return request.report
+
+    def list_problems(self) -> list[str]:
+        return list(list_repair_problems(self._services.machine, self.run))
 
     def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         has_new_site = self.run is None and (

@@ -25,7 +25,7 @@ class SiteAmounts(NamedTuple):
         return self.common + self.extra.get(site, 0)
 
     def get_maximum(self) -> int:
-        return self.common + max(self.extra.values(), default=0)
+        return self.common + max(self.extra.values()) if self.extra else self.common
 
     def list_amounts(self) -> list[tuple[str, int]]:
         """Return the sites whose amount is not zero, with that amount."""

@@ -51,6 +51,17 @@ class Charges:
                 result[statistic_id] = sites
         return result
 
+    def has_any_charge(self, dataset: str, statistic_ids: Iterable[bytes]) -> bool:
+        """Return whether some site has charged one of the statistics, on any snapshot."""
+        return any(map(partial(self._archive.list_charged_network_ids, dataset), statistic_ids))
+
+    def add_first_charges(
+        self, dataset: str, statistic_ids: Iterable[bytes], network_id: bytes
+    ) -> None:
+        """As `add_charges`, if `has_any_charge` is false."""
+        for statistic_id in statistic_ids:
+            self._archive.put_charged_network_ids(dataset, statistic_id, (network_id,))
+
     def add_charges(self, dataset: str, statistic_ids: Iterable[bytes], network_id: bytes) -> None:
         """Record that every site of the network snapshot has charged the statistics."""
         archive, histories = self._archive, {}

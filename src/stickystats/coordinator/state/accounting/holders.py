@@ -1,7 +1,8 @@
 """Which draws the reserved requests hold. A look-up does not depend on the number of holders."""
 
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
+from itertools import repeat
 from typing import TypeVar
 
 from stickystats.coordinator.state.accounting.budgets import Sites
@@ -31,6 +32,9 @@ class Holders:
         self._holder_counts: dict[tuple[str, bytes], dict[bytes, int]] = {}
         # Only for a statistic that is held on several: their number per site and snapshot.
         self._draw_counts: dict[tuple[str, bytes], Counter[tuple[str, str]]] = {}
+
+    def has_any_holder(self, dataset: str, statistic_ids: Iterable[bytes]) -> bool:
+        return not self._holder_counts.keys().isdisjoint(zip(repeat(dataset), statistic_ids))
 
     def get_unheld_sites(self, request: Request, statistic_id: bytes, sites: Sites) -> Sites:
         """Return those of `sites` at which no other request holds the draw that `request` needs."""

@@ -8,8 +8,6 @@ needs it. So requests that share a draw hold its budget once, exactly as at the 
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.accounting.budgets import Budgets, SiteAmounts, Sites
 from stickystats.coordinator.state.accounting.charges import Charges
 from stickystats.coordinator.state.accounting.holders import Holders
@@ -52,7 +50,7 @@ def _sum_costs(all_sites: Sites, costs: Iterable[tuple[Sites, int]]) -> SiteAmou
 def _get_quota_amounts(
     request: Request, uncharged: SiteAmounts, uncharged_ids: Iterable[bytes]
 ) -> SiteAmounts:
-    if request.is_quota_per_site:
+    if request.quota.is_per_site:
         return uncharged
     return SiteAmounts(uncharged.sites, sum(request.costs[key] for key in uncharged_ids), {})
 
@@ -89,6 +87,9 @@ class Ledger:
     def get_demand(self, request: Request) -> Demand:
         """Return the cost of `request`, leaving out its own reservation. Changes nothing."""
         network = self._archive.get_network(request.network_snapshot_id)
+        is_held = self._holders.has_any_holder(request.dataset, request.costs)
+        if not is_held and (amounts := self._find_first_time_amounts(request, network)):
+            return Demand(amounts, amounts, amounts, amounts.sites)
         uncharged = self.list_uncharged_costs(request, network)
         unreserved = [
             (self._holders.get_unheld_sites(request, statistic_id, sites), cost)
@@ -120,6 +121,10 @@ class Ledger:
         Return what that costs in its own payer's quota.
         """
         network = self._archive.get_network(network_snapshot_id)
+        if amounts := self._find_first_time_amounts(request, network):
+            self._charges.add_first_charges(request.dataset, request.costs, network_snapshot_id)
+            self.budgets.add_amounts(request.dataset, amounts, charged_sign=1, reserved_sign=-1)
+            return amounts
         uncharged = self.list_uncharged_costs(request, network)
         if request.restrictions:
             for key, (sites, _) in uncharged.items():
@@ -129,7 +134,7 @@ class Ledger:
             self._charges.add_charges(request.dataset, uncharged, network_snapshot_id)
         amounts = _sum_costs(network.record.sites, uncharged.values())
         self.budgets.add_amounts(request.dataset, amounts, charged_sign=1, reserved_sign=-1)
-        if request.earlier_payers:
+        if request.votes.earlier_payers:
             uncharged = self._charge_other_payers(request, uncharged)
             amounts = _sum_costs(network.record.sites, uncharged.values())
         return _get_quota_amounts(request, amounts, uncharged)
@@ -157,7 +162,7 @@ class Ledger:
 
     def charge_budgets(self, request: Request) -> Draws:
         """Charge `request` without a reservation or a quota, and return the newly charged draws."""
-        request = replace(request, release_id=b"")  # An open request with its id is another holder.
+        request = request.copy(release_id=b"")  # An open request with its id is another holder.
         network = self._archive.get_network(request.network_snapshot_id)
         draws, demand = self.list_uncharged_costs(request, network), self.get_demand(request)
         self.budgets.add_amounts(request.dataset, demand.unreserved, reserved_sign=1)
@@ -177,6 +182,14 @@ class Ledger:
         amounts = self.get_demand(request).unreserved
         self.budgets.add_amounts(request.dataset, amounts, reserved_sign=-1)
         self._remove_holder(request)
+
+    def _find_first_time_amounts(self, request: Request, network: Network) -> SiteAmounts | None:
+        """Return None unless every site and the payer pay for every statistic, as is usual."""
+        if request.restrictions or request.votes.earlier_payers or request.is_legacy:
+            return None
+        if self._charges.has_any_charge(request.dataset, request.costs):
+            return None
+        return SiteAmounts(network.record.sites, sum(request.costs.values()), {})
 
     def _charge_other_payers(self, request: Request, draws: Draws) -> Draws:
         """Charge the earlier payers of the newly charged `draws`, and return the other draws."""

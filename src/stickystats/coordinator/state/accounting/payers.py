@@ -5,11 +5,18 @@ So neither the order of publication nor a rollback changes the payer, and no att
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from stickystats.coordinator.state.accounting.restrictions import Draws, list_draws
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import Request
-from stickystats.protocol.messages import EarlierPayer
+from stickystats.protocol.messages import NO_PAYER, Decision, EarlierPayer
+from stickystats.query.statistics.pooled import read_mechanism
+
+
+def is_quota_exempt(request: Request) -> bool:
+    """Return whether `request` is pooled, and the operator has abandoned it."""
+    return bool(request.dropped_sites and read_mechanism(request.definitions[0]))
 
 
 class Payers:
@@ -20,9 +27,9 @@ class Payers:
         self._first_requests: dict[tuple[str, bytes], dict[int, Request]] = {}
 
     def add_decision(self, request: Request) -> None:
-        """Set `request.earlier_payers`, and index the request."""
+        """Set `request.votes.earlier_payers`, and index the request."""
         payers = []
-        for drawn_id, (sites, _) in self._list_draws(request).items():
+        for drawn_id in self._list_drawn_ids(request):
             if not (others := self.list_first_requests(request.dataset, drawn_id)):
                 continue
             snapshots = self._archive.get_network(request.network_snapshot_id).snapshots_by_site
@@ -32,6 +39,7 @@ class Payers:
                 for draw in self._list_own_snapshots(other, drawn_id)
             }
             sites_by_analyst = defaultdict(list)
+            sites, _ = self._list_draws(request)[drawn_id]
             for site in sites:
                 if analyst := analysts.get((site, snapshots[site])):
                     sites_by_analyst[analyst].append(site)
@@ -39,37 +47,46 @@ class Payers:
                 EarlierPayer(analyst, drawn_id, tuple(names) if len(names) < len(sites) else ())
                 for analyst, names in sites_by_analyst.items()
             ]
-        request.earlier_payers = tuple(payers)
+        request.votes.earlier_payers = tuple(payers)
         self.add_request(request)
 
     def add_request(self, request: Request) -> None:
         """Index a decided request."""
-        for drawn_id in self._list_draws(request):
-            if not request.earlier_payers or self._list_own_snapshots(request, drawn_id):
+        for drawn_id in self._list_drawn_ids(request):
+            if not request.votes.earlier_payers or self._list_own_snapshots(request, drawn_id):
                 key = (request.dataset, drawn_id)
                 self._first_requests.setdefault(key, {})[request.attempt] = request
 
     def remove_request(self, request: Request) -> None:
-        for drawn_id in self._list_draws(request):
+        for drawn_id in self._list_drawn_ids(request):
             requests = self._first_requests.get(key := (request.dataset, drawn_id), {})
             if requests.pop(request.attempt, None) and not requests:
                 del self._first_requests[key]
 
     def list_first_requests(self, dataset: str, drawn_id: bytes) -> list[Request]:
-        requests = self._first_requests.get((dataset, drawn_id), {})
-        return [requests[attempt] for attempt in sorted(requests)]
+        requests = self._first_requests.get((dataset, drawn_id))
+        return [requests[attempt] for attempt in sorted(requests)] if requests else []
 
     def list_earlier_payers(self, request: Request) -> tuple[EarlierPayer, ...]:
         """Omit a payer whose attempt has ended, since its quota no longer reserves the draw."""
         return tuple(
             payer
-            for payer in request.earlier_payers
+            for payer in request.votes.earlier_payers
             if payer.analyst != request.analyst
             and any(
                 other.analyst == payer.analyst
                 for other in self.list_first_requests(request.dataset, payer.statistic_id)
             )
         )
+
+    def create_decision(self, request: Request) -> Decision:
+        """Return whose quota pays if `request` is charged now."""
+        if is_quota_exempt(request):
+            return NO_PAYER
+        return Decision(request.analyst, self.list_earlier_payers(request))
+
+    def _list_drawn_ids(self, request: Request) -> Iterable[bytes]:
+        return self._list_draws(request) if request.restrictions else request.costs
 
     def _list_draws(self, request: Request) -> Draws:
         return list_draws(
@@ -79,7 +96,7 @@ class Payers:
     def _list_own_snapshots(self, request: Request, drawn_id: bytes) -> list[tuple[str, str]]:
         """Return each site, with its snapshot, at which `request` is the first for the draw."""
         sites = set(self._list_draws(request)[drawn_id][0])
-        for payer in request.earlier_payers:
+        for payer in request.votes.earlier_payers:
             if payer.statistic_id == drawn_id:
                 sites = sites.difference(payer.sites or sites)
         snapshots = self._archive.get_network(request.network_snapshot_id).snapshots_by_site

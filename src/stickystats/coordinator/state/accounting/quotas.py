@@ -18,9 +18,8 @@ from stickystats.coordinator.state.model import (
     QuotaLimit,
     Request,
 )
+from stickystats.privacy.default_margin import get_automatic_quota
 from stickystats.protocol.roster import Roster
-
-DEFAULT_QUOTA_PERCENT = 1  # Of the smallest site budget.
 
 
 def get_quota_limit(analyst: Analyst, dataset: str) -> QuotaLimit:
@@ -62,11 +61,17 @@ class Quotas:
         dataset = self._state.datasets[name]
         if not isinstance(dataset.default_quota, str):
             return dataset.default_quota
+        return get_automatic_quota(self.get_smallest_budget(name))
+
+    def get_smallest_budget(self, name: str) -> int:
+        """Missing sites count too, so that an outage changes no default quota or margin."""
+        dataset = self._state.datasets[name]
         if name not in self._smallest_budgets:
             sites = self._archive.get_roster(dataset.roster_id).site_names
             totals = [dataset.totals[site] for site in sites if site in dataset.totals]
             self._smallest_budgets[name] = min(totals, default=0)
-        return self._smallest_budgets[name] * DEFAULT_QUOTA_PERCENT // 100
+        totals = [dataset.totals[site] for site in dataset.missing_sites if site in dataset.totals]
+        return min([self._smallest_budgets[name], *totals])
 
     def get_total(self, analyst: str, dataset: str) -> int | None:
         """Return the analyst's quota, or `None` for no limit."""
@@ -99,14 +104,14 @@ class Quotas:
         return max(0, maximum - self.get_account(analyst, dataset).charged)
 
     def add_reservation(self, request: Request, amounts: SiteAmounts) -> None:
-        request.reserved_quota = amounts.get_maximum()
+        request.quota.amount = amounts.get_maximum()
         if self._state.rules_version:
-            request.extra_quota = dict(amounts.extra)
-        self._open_account(request.analyst, request.dataset).reserved += request.reserved_quota
+            request.quota.extra = dict(amounts.extra)
+        self._open_account(request.analyst, request.dataset).reserved += request.quota.amount
         self._index_reservation(request, 1)
 
     def remove_reservation(self, request: Request) -> None:
-        self._open_account(request.analyst, request.dataset).reserved -= request.reserved_quota
+        self._open_account(request.analyst, request.dataset).reserved -= request.quota.amount
         self._index_reservation(request, -1)
 
     def add_charge(
@@ -173,12 +178,13 @@ class Quotas:
                 self._archive.put_quota_charges(name, dataset, charges)
 
     def _open_account(self, analyst: str, dataset: str) -> QuotaAccount:
-        return self._state.analysts[analyst].accounts.setdefault(dataset, QuotaAccount())
+        accounts = self._state.analysts[analyst].accounts
+        return accounts.get(dataset) or accounts.setdefault(dataset, QuotaAccount())
 
     def _index_reservation(self, request: Request, sign: int) -> None:
-        key, extra = (request.analyst, request.dataset), request.extra_quota
+        key, extra = (request.analyst, request.dataset), request.quota.extra
         roster_id = self._archive.get_network(request.network_snapshot_id).record.roster_id
-        common = request.reserved_quota - max(extra.values(), default=0)
+        common = request.quota.amount - (max(extra.values()) if extra else 0)
         add_count(self._common_sums[key], roster_id, sign * common)
         for site, amount in extra.items():
             add_count(self._extra_sums[key], site, sign * amount)

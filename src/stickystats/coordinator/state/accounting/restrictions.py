@@ -6,8 +6,6 @@ fixes the result by site, so that this ledger and the sites' own name the same d
 
 from collections import defaultdict
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.accounting.budgets import Sites
 from stickystats.coordinator.state.archive import Network
 from stickystats.coordinator.state.commands import IdsBySchema
@@ -65,7 +63,9 @@ def assign_restrictions(
     registry: Registry, network: Network, ids_by_schema: IdsBySchema
 ) -> tuple[Restriction, ...]:
     """Give each site of `network` the ids for the schema of its snapshot."""
-    groups = group_sites_by_schema(registry, network) if ids_by_schema else {}
+    if not ids_by_schema:
+        return ()
+    groups = group_sites_by_schema(registry, network)
     return create_restrictions(
         {site: ids_by_schema.get(digest, ()) for digest, sites in groups.items() for site in sites}
     )
@@ -78,7 +78,7 @@ def select_statistic(request: Request, index: int) -> Request:
     restrictions = tuple(
         Restriction(item.sites, (item.statistic_ids[index],)) for item in request.restrictions
     )
-    return replace(request, definitions=(definition,), costs=costs, restrictions=restrictions)
+    return request.copy(definitions=(definition,), costs=costs, restrictions=restrictions)
 
 
 def list_draws(request: Request, all_sites: Sites) -> Draws:

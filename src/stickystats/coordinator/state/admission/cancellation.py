@@ -49,7 +49,7 @@ class Cancellations:
     def cancel_release(self, command: CancelRelease) -> None:
         """Raise `Refused` unless the analyst no longer has a pending request for the release."""
         analyst, release_id = command.analyst, command.release_id
-        request = self._state.requests.get(release_id) or self._archive.get_release(release_id)
+        request = self._queue.load_request(release_id) or self._archive.get_release(release_id)
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         if isinstance(request, RefusedRelease):
@@ -58,11 +58,24 @@ class Cancellations:
             raise Refused("already_decided", DECIDED_DETAIL)
         analysts = {item.analyst for item in request.active_requesters}
         if analysts and not self._state.analysts[analyst].is_administrator:
-            if analyst not in analysts and analyst not in request.personal_refusals:
+            refused_analysts = self._archive.list_refused_requesters(release_id)
+            if analyst not in {*analysts, *request.delivery.personal_refusals, *refused_analysts}:
                 raise Refused("forbidden", f"analyst {analyst!r} has not requested this release")
             analysts &= {analyst}
         if not self._cancel_requesters(request, analysts):
             raise Refused("unavailable", DEFERRED_DETAIL)
+        self._release_keys(request, [analyst])  # Also after a personal refusal.
+
+    def assign_key_group(self, request: Request, analyst: str) -> int:
+        """Return the group for a key of `analyst`, which that analyst's cancellation releases."""
+        if all(item.analyst != analyst for item in request.active_requesters):
+            analyst = ""  # The repeats that are not recorded share one group, to bound the count.
+        if analyst not in request.delivery.key_groups_by_analyst:
+            key_group = request.delivery.key_groups_by_analyst[analyst] = (
+                self._queue.allocate_sequence()
+            )
+            request.delivery.key_groups = [*request.delivery.key_groups, key_group]
+        return request.delivery.key_groups_by_analyst[analyst]
 
     def start_revocation_sweep(self, analyst: str) -> None:
         self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
@@ -81,7 +94,7 @@ class Cancellations:
 
     def apply_before_decision(self, request: Request) -> None:
         """Apply the deferred cancellations, and those that a revocation's sweep has not reached."""
-        if analysts := {*request.deferred_cancellations, *self._state.revocation_sweeps}:
+        if analysts := {*request.delivery.deferred_cancellations, *self._state.revocation_sweeps}:
             self._cancel_requesters(request, analysts)
 
     def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
@@ -92,10 +105,10 @@ class Cancellations:
         dataset = self._state.datasets[request.dataset]
         with self._queue.update_request(request):
             if not (dataset.is_open and self._is_confirmed(request)):
-                deferred_names = dict.fromkeys([*request.deferred_cancellations, *names])
-                request.deferred_cancellations = tuple(deferred_names)
+                deferred_names = dict.fromkeys([*request.delivery.deferred_cancellations, *names])
+                request.delivery.deferred_cancellations = tuple(deferred_names)
                 return False
-            request.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
+            request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
             self._remove_requesters(request, analysts)
         dataset.needs_retry = True
         if request.requesters[0].is_cancelled:
@@ -114,6 +127,18 @@ class Cancellations:
             if request.attempt:  # Only the budgets, which sites hold too, wait for the abort.
                 self._quotas.remove_reservation(request)
                 self._quotas.add_reservation(request, SiteAmounts((), 0, {}))
-        if not request.active_requesters:
-            while request.key_groups:
-                self._archive.release_key_group(request.key_groups.pop())
+        self._release_keys(request, analysts)
+
+    def _release_keys(self, request: Request, analysts: Collection[str]) -> None:
+        groups = request.delivery.key_groups_by_analyst
+        released = set(request.delivery.key_groups)
+        if request.active_requesters:
+            released = {groups[name] for name in analysts if name in groups}
+        for key_group in sorted(released):
+            self._archive.release_key_group(key_group)
+        request.delivery.key_groups = [
+            item for item in request.delivery.key_groups if item not in released
+        ]
+        request.delivery.key_groups_by_analyst = {
+            name: item for name, item in groups.items() if item not in released
+        }

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
 from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
 from stickystats.query.identity import hash_fields
 from stickystats.query.statistics.pooled import read_mechanism
 
@@ -30,7 +31,9 @@ def check_idempotency_key(
     if is_aborted and read_mechanism(command.definitions[0]):
         # A steward's change of `max_colluding` gives the same request other definitions.
         is_equal = archive.get_network(record.network_snapshot_id).record.dataset == command.dataset
-    if not is_equal or pinned != record.network_snapshot_id:
+    if pinned != record.network_snapshot_id:
+        is_equal &= pinned in list_equivalent_networks(archive, record.network_snapshot_id)
+    if not is_equal:
         raise create_conflict_error(command.idempotency_key)
     return (idempotency_id, digest) if is_aborted else None
 
@@ -46,8 +49,8 @@ def release_retried_key(archive: Archive, command: Admit, request: Request | Non
     idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
     if archive.get_idempotency(idempotency_id) is not None:
         archive.put_idempotency(idempotency_id, None)
-        if request is not None and idempotency_id in request.idempotency_keys:
-            request.idempotency_keys.remove(idempotency_id)
+        if request is not None and idempotency_id in request.legacy.idempotency_keys:
+            request.legacy.idempotency_keys.remove(idempotency_id)
 
 
 def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:

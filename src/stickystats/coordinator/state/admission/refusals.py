@@ -35,13 +35,23 @@ def refuse_request(
     request: Request,
     refusal: Refusal,
 ) -> None:
-    """`refusal` is for every reader who has none in `request.personal_refusals`."""
+    """`refusal` is for every reader who has none in `request.delivery.personal_refusals`."""
     if not request.is_legacy:
         refusal = add_earlier_release(state, archive, request, refusal)
-    archive.put_refusal(request.release_id, refusal, request.personal_refusals)
+    names: list[str] = []
+    if state.rules_version >= 2 and not request.is_legacy:
+        names += archive.list_refused_requesters(request.release_id)
+        names += [
+            *request.delivery.personal_refusals,
+            *(item.analyst for item in request.requesters),
+        ]
+    release = RefusedRelease(
+        refusal, request.delivery.personal_refusals, tuple(dict.fromkeys(names))
+    )
+    archive.put_refusal(request.release_id, release)
     archive.clear_inherited_contexts(request.release_id)
     if refusal.code == "unavailable":
-        for key_group in request.key_groups:
+        for key_group in request.delivery.key_groups:
             archive.abort_key_group(key_group)
     else:
         _release_keys(state, archive, queue, request)
@@ -52,10 +62,10 @@ def _release_keys(
     state: CoordinatorState, archive: Archive, queue: OpenRequests, request: Request
 ) -> None:
     """If the entries that a rollback lost have published `request`, its recovery rebinds them."""
-    is_recoverable, key_groups = state.predates_rollback(request), list(request.key_groups)
-    if is_recoverable and request.idempotency_keys:
+    is_recoverable, key_groups = state.predates_rollback(request), list(request.delivery.key_groups)
+    if is_recoverable and request.legacy.idempotency_keys:
         key_groups.append(queue.allocate_sequence())
-    for idempotency_id in request.idempotency_keys:
+    for idempotency_id in request.legacy.idempotency_keys:
         record = archive.get_idempotency(idempotency_id) if is_recoverable else None
         archive.put_idempotency(
             idempotency_id, record and replace(record, key_group=key_groups[-1])

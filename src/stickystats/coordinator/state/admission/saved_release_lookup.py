@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.admission.question_index import index_answer
 from stickystats.coordinator.state.archive import Archive, Saved
 from stickystats.coordinator.state.model import CoordinatorState, Request
 from stickystats.protocol.messages import Refusal
@@ -17,16 +18,20 @@ def index_release(state: CoordinatorState, archive: Archive, request: Request) -
     if state.rules_version or read_mechanism(request.definitions[0]):
         key = _get_request_key(request.dataset, request.definitions)
         archive.put_latest_release(key, request.release_id, request.network_snapshot_id)
+    if state.rules_version >= 2:
+        index_answer(archive, request.release_id, request.network_snapshot_id, request.definitions)
 
 
 def index_legacy_releases(state: CoordinatorState, archive: Archive) -> None:
-    """Index the newest of the remaining catalogue entries from `rules_version` 0."""
+    """Index the newest of the remaining catalogue entries from an earlier `rules_version`."""
     for _ in range(min(INDEX_STEP_ENTRIES, state.unindexed_entry_count)):
         state.unindexed_entry_count -= 1
         entry = archive.get_catalogue_entry(state.unindexed_entry_count)
         key = _get_request_key(entry.dataset, entry.definitions)
         if entry.release_id is not None and archive.get_latest_release(key) is None:
             archive.put_latest_release(key, entry.release_id, entry.network_snapshot_id)
+        if entry.release_id is not None and state.rules_version >= 2:
+            index_answer(archive, entry.release_id, entry.network_snapshot_id, entry.definitions)
 
 
 def find_earlier_release(

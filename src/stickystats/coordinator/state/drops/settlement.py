@@ -6,6 +6,7 @@ given one. Until then the site cannot return to the dataset's roster.
 
 A site that was also rolled back cannot tell whether it committed. It keeps the charge unless no
 commit was sent, or a remaining site's vote on the successor shows that the attempt cannot open.
+The same applies to a site that has rebooted, if the coordinator has too: both disks may be old.
 
 Version 0.6.0 also settled a pooled attempt with the sites that stayed. While such a site has not
 answered, the coordinator does not know its budget, and new requests wait.
@@ -38,7 +39,7 @@ def add_unsettled_attempt(
         costs,
         request.restrictions,
         payer,
-        () if is_exempt else request.earlier_payers,
+        () if is_exempt else request.votes.earlier_payers,
     )
     is_void = not request.is_decided and not state.may_have_sent_commit(request)
     for number in (*request.supersedes, request.attempt):
@@ -72,11 +73,13 @@ def create_aborts(state: CoordinatorState, archive: Archive, site: Site) -> list
     numbers_by_dataset: dict[str, list[int]] = {}
     for number, name in islice(site.unsettled_attempts.items(), messages.MAX_BATCH_ATTEMPTS):
         numbers_by_dataset.setdefault(name, []).append(number)
+    reopened = state.reopened_attempts.keys() - site.void_attempts.keys()
     return [
         messages.Abort(
             name,
             tuple(numbers),
             {item: item not in site.void_attempts for item in numbers if item not in undecided},
+            reopened_attempts=tuple(item for item in numbers if item in reopened),
         )
         for name, numbers in numbers_by_dataset.items()
     ]
@@ -96,6 +99,12 @@ def get_outcomes(site: Site, answer: messages.Aborted) -> dict[int, bool]:
     return {number: outcomes[number] for number in outcomes if number in site.unsettled_attempts}
 
 
+def create_settlement_decision(archive: Archive, site: Site, number: int) -> messages.Decision:
+    """Return whose quota pays if `site` has charged the unsettled attempt `number`."""
+    record = archive.get_unsettled_attempt(number)
+    return messages.Decision(site.unsettled_payers.get(number, record.payer), record.earlier_payers)
+
+
 def settle_attempts(
     state: CoordinatorState, archive: Archive, entry: SettleAttempts
 ) -> Iterator[tuple[int, RecordSiteCharges]]:
@@ -103,13 +112,11 @@ def settle_attempts(
     for number, is_charged in entry.outcomes.items():
         dataset = state.sites[entry.site].unsettled_attempts.pop(number, None)
         state.sites[entry.site].void_attempts.pop(number, None)
-        payer = state.sites[entry.site].unsettled_payers.pop(number, None)
         if dataset is not None and is_charged:
             record = archive.get_unsettled_attempt(number)
-            payer = record.payer if payer is None else payer
             snapshot = archive.get_network(record.network_snapshot_id).snapshots_by_site[entry.site]
             restricted_ids = messages.get_restricted_ids(record.restrictions, entry.site)
-            decision = messages.Decision(payer, record.earlier_payers)
+            decision = create_settlement_decision(archive, state.sites[entry.site], number)
             drawn_ids = list_drawn_ids(record.definitions, restricted_ids)
             payers = [decision.get_payer(entry.site, drawn_id) for drawn_id in drawn_ids]
             for analyst in dict.fromkeys(payers):
@@ -122,3 +129,4 @@ def settle_attempts(
                     origin=messages.ReleaseOrigin(b"", analyst=analyst),
                 )
                 yield number, charges
+        state.sites[entry.site].unsettled_payers.pop(number, None)

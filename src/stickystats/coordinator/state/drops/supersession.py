@@ -24,6 +24,7 @@ from stickystats.coordinator.state.drops.settlement import (
 )
 from stickystats.coordinator.state.model import CoordinatorState, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes, RequestForm
 from stickystats.protocol.messages import Refusal, Restriction, get_restricted_ids
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.statistics.pooled import read_mechanism
@@ -145,7 +146,7 @@ class Supersession:
             return
         predecessors = [old]
         # Two requests that differed only in the dropped site's snapshot become one.
-        if (existing := self._state.requests.get(request.release_id)) is not None:
+        if (existing := self._queue.load_request(request.release_id)) is not None:
             if existing.attempt:
                 self._ledger.refund(existing)
                 if not existing.requesters[0].is_cancelled:
@@ -153,11 +154,11 @@ class Supersession:
             self._queue.remove_request(existing)
             predecessors.append(existing)
         for predecessor in predecessors:
-            request.idempotency_keys += predecessor.idempotency_keys
+            request.legacy.idempotency_keys += predecessor.legacy.idempotency_keys
             request.merge_requesters(predecessor)
             if predecessor.attempt:
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
-                request.vote_signatures |= predecessor.vote_signatures
+                request.votes.signatures |= predecessor.votes.signatures
         # Unchecked, because sites may already have charged for it. Its sites are a subset of each
         # predecessor's, so it reserves no more budget or quota than was just refunded.
         self._reserve_request(request)
@@ -173,11 +174,11 @@ class Supersession:
             old.costs,
             old.requesters,
             value_count=old.value_count,
-            is_quota_per_site=old.is_quota_per_site,
-            source=old.source,
             restrictions=self._keep_restrictions(old, network_id),
-            earlier_payers=old.earlier_payers,
             is_decided=True,
+            quota=QuotaReservation(is_per_site=old.quota.is_per_site),
+            form=RequestForm(source=old.form.source),
+            votes=RecordedVotes(earlier_payers=old.votes.earlier_payers),
         )
         archive = self._archive
         record = archive.get_network(old.network_snapshot_id).record
@@ -185,10 +186,12 @@ class Supersession:
         if contexts := [
             context
             for context in (*archive.list_inherited_contexts(old.release_id), record.context)
-            if old.has_margin or context[0] != schema_version
+            if old.form.has_margin or context[0] != schema_version
         ]:
             self._state.datasets[old.dataset].inherited_release_count += 1
-            request.inherited_schema_version = old.inherited_schema_version or record.schema_version
+            request.form.inherited_schema_version = (
+                old.form.inherited_schema_version or record.schema_version
+            )
             for identifier in (network_id, request.release_id):
                 archive.add_inherited_contexts(identifier, contexts)
         return request

@@ -3,9 +3,12 @@
 from msgspec.structs import replace
 
 from stickystats.coordinator.state.accounting.ledger import Demand
+from stickystats.coordinator.state.admission.catalogue import Catalogue
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
+from stickystats.coordinator.state.admission.payer_selection import describe_shortfall
 from stickystats.coordinator.state.admission.refusals import QuotaExceeded
-from stickystats.coordinator.state.admission.requests import STALE_SCHEMA, Admission
+from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.archive import (
     MAX_BYTES_WITHOUT_SOURCE,
     Archive,
@@ -35,9 +38,9 @@ from stickystats.coordinator.state.model import (
     Refused,
     Request,
     Requester,
-    Senders,
     get_source_digest,
 )
+from stickystats.coordinator.state.request_parts import Senders
 
 # The limits under `rules_version` 0. The last two are per request.
 LEGACY_MAX_WAITING_REQUESTS = 1024
@@ -49,7 +52,32 @@ UNRECOVERED_CHARGES_DETAIL = (
 )
 
 
+class LegacyCatalogue(Catalogue):
+    _ledger: LegacyLedger
+
+    def charge_sites(self, request: Request, entry: Refuse) -> None:
+        if isinstance(entry, Readmit) and self._state.rules_version:
+            return super().charge_sites(request, entry)
+        network_id = request.network_snapshot_id
+        partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
+        self._ledger.defer_quota(request, partial_id)
+        self._ledger.charge(request, partial_id)
+        self.add_entry(request, None, partial_id)
+
+    def _defer_quota(self, request: Request) -> None:
+        self._ledger.defer_quota(request, request.network_snapshot_id)
+
+    def add_entry(
+        self, request: Request, release_id: bytes | None, network_snapshot_id: bytes
+    ) -> int:
+        number = super().add_entry(request, release_id, network_snapshot_id)
+        if release_id and request.legacy.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
+            self._archive.put_source(number, min(sorted(request.legacy.sources), key=len))
+        return number
+
+
 class LegacyAdmission(Admission):
+    _catalogue_class = LegacyCatalogue
     _supersession_class = LegacySupersession
     _ledger_class = LegacyLedger
     supersession: LegacySupersession
@@ -59,17 +87,19 @@ class LegacyAdmission(Admission):
         digest = command.source_digest or get_source_digest(command.source)
         current_command = replace(command, source=b"", source_digest=digest)
         request = super().create_request(current_command, network_snapshot_id)
-        request.rollback_id = self._state.rollback_id
+        request.legacy.rollback_id = self._state.rollback_id
         if command.is_provisional or self._state.cold_start is not None:
-            request.requesters = [Requester(command.analyst, command.purpose, request.rollback_id)]
+            request.requesters = [
+                Requester(command.analyst, command.purpose, request.legacy.rollback_id)
+            ]
         if command.source:
-            request.sources = {command.source: command.analyst}
-            request.senders = {digest: Senders((command.analyst,))}
+            request.legacy.sources = {command.source: command.analyst}
+            request.legacy.senders = {digest: Senders((command.analyst,))}
         return request
 
     def admit(self, command: Admit) -> bytes:
         """Return the id of the release, which is now saved or open, or raise `Refused`."""
-        network_id = self._check_command(command)
+        network_id = self.checks.check_command(command)
         new_key = check_idempotency_key(self._archive, command)
         try:
             request = self.create_request(command, network_id)
@@ -86,7 +116,7 @@ class LegacyAdmission(Admission):
             else:
                 request = self._join_or_open_request(request, command)
             if new_key is not None and not self._state.rules_version:
-                request.idempotency_keys.append(new_key[0])
+                request.legacy.idempotency_keys.append(new_key[0])
             elif release_id not in self._state.requests:
                 move_redirected_key(self._archive, command, None)
                 return release_id  # It is refused, so it binds no key.
@@ -110,7 +140,7 @@ class LegacyAdmission(Admission):
             self.ledger.charge_deferred_quota(request, attempt)
             self.ledger.charge_unreserved_request(request)
             self.mechanisms.record_admission(request)
-            self._save_release(request, document, ())
+            self.catalogue.save_release(request, document, ())
             self._archive.rebind_key_groups(request.release_id)
             self._archive.add_recovered_network_id(request.dataset, request.network_snapshot_id)
             self.retry_waiting(request.dataset)
@@ -120,7 +150,7 @@ class LegacyAdmission(Admission):
             super().retry_waiting(dataset_name)
         elif self.queue.waiting_count:
             for request in [item for item in self._state.requests.values() if not item.attempt]:
-                self._retry_request(request)
+                self.retry_request(request)
 
     def select_payer(self, request: Request, demand: Demand) -> Requester | None:
         """Return the first requester whose quota fits now. Raise `Refused` if none ever can."""
@@ -154,7 +184,7 @@ class LegacyAdmission(Admission):
 
     def _describe_shortfall(self, dataset: str, remaining: int, cost: int) -> str:
         suffix = UNRECOVERED_CHARGES_DETAIL if cost <= remaining else ""
-        return super()._describe_shortfall(dataset, remaining, cost) + suffix
+        return describe_shortfall(self._state, dataset, remaining, cost) + suffix
 
     def _confirm_request(self, request: Request) -> bool:
         if all(item.rollback_id is None for item in request.requesters):
@@ -162,28 +192,17 @@ class LegacyAdmission(Admission):
         sites = self._archive.get_network(request.network_snapshot_id).record.sites
         return confirm_requesters(self._state, request, sites)
 
-    def _charge_sites(self, request: Request, entry: Refuse) -> None:
-        if isinstance(entry, Readmit) and self._state.rules_version:
-            return super()._charge_sites(request, entry)
-        network_id = request.network_snapshot_id
-        partial_id = self._archive.put_partial_network(network_id, entry.charged_sites)
-        self.ledger.defer_quota(request, partial_id)
-        self.ledger.charge(request, partial_id)
-        self._add_to_catalogue(request, None, partial_id)
-
-    def _defer_quota(self, request: Request) -> None:
-        self.ledger.defer_quota(request, request.network_snapshot_id)
-
     def _assign_source_key_group(self, request: Request, source: bytes) -> int:
         """Each source has its own group, since a drop can make it a separate request."""
-        if not request.senders:
-            return self._assign_key_group(request)
-        digest = get_source_digest(source) if source in request.sources else UNSTORED_SOURCE
-        if not request.senders[digest].key_groups:
+        if not request.legacy.senders:
+            request.delivery.key_groups = request.delivery.key_groups or [request.sequence]
+            return request.delivery.key_groups[0]
+        digest = get_source_digest(source) if source in request.legacy.sources else UNSTORED_SOURCE
+        if not request.legacy.senders[digest].key_groups:
             key_group = self.queue.allocate_sequence()
-            request.key_groups = [*request.key_groups, key_group]
-            request.senders[digest] |= Senders(key_groups=(key_group,))
-        return request.senders[digest].key_groups[0]
+            request.delivery.key_groups = [*request.delivery.key_groups, key_group]
+            request.legacy.senders[digest] |= Senders(key_groups=(key_group,))
+        return request.legacy.senders[digest].key_groups[0]
 
     def _release_key(self, command: Admit, existing: Request | None) -> None:
         move_redirected_key(self._archive, command, None)
@@ -192,45 +211,42 @@ class LegacyAdmission(Admission):
 
     def _merge_request(self, request: Request, equal: Request, command: Admit) -> None:
         analyst = command.analyst
-        is_new_source = command.source and command.source not in request.sources
+        is_new_source = command.source and command.source not in request.legacy.sources
         has_space = self.queue.has_space(analyst, len(command.source))
-        if is_new_source and not (has_space and len(request.sources) < MAX_SOURCES):
-            equal.sources, equal.senders = {}, {UNSTORED_SOURCE: Senders((analyst,))}
+        if is_new_source and not (has_space and len(request.legacy.sources) < MAX_SOURCES):
+            equal.legacy.sources, equal.legacy.senders = {}, {UNSTORED_SOURCE: Senders((analyst,))}
         key_id = get_idempotency_id(analyst, command.idempotency_key or "")
-        is_only_key = request.idempotency_keys == [key_id] and not request.key_groups
+        is_only_key = (
+            request.legacy.idempotency_keys == [key_id] and not request.delivery.key_groups
+        )
         with self.queue.update_request(request):
-            if is_only_key and not request.sources and len(request.requesters) == 1:
+            if is_only_key and not request.legacy.sources and len(request.requesters) == 1:
                 # This retry shows the source that version 0.5.0 did not log.
-                request.sources, request.senders = equal.sources, equal.senders
+                request.legacy.sources, request.legacy.senders = (
+                    equal.legacy.sources,
+                    equal.legacy.senders,
+                )
             merge_requests(request, equal)
 
     def _join_legacy_request(self, request: Request, command: Admit) -> Request:
-        if len(request.idempotency_keys) >= LEGACY_MAX_IDEMPOTENCY_KEYS:
+        if len(request.legacy.idempotency_keys) >= LEGACY_MAX_IDEMPOTENCY_KEYS:
             raise Refused("rate_limited", "too many equal requests are pending; poll its id")
         is_new = all(other.analyst != command.analyst for other in request.requesters)
         if not request.attempt and is_new and len(request.requesters) < LEGACY_MAX_REQUESTERS:
             self.policies.check_request(command, request)
             with self.queue.update_request(request):
                 request.requesters.append(Requester(command.analyst, command.purpose))
-            self._retry_request(request)
+            self.retry_request(request)
         return request
 
-    def _retry_request(self, request: Request) -> None:
-        if not request.target_network_id:
-            super()._retry_request(request)
+    def retry_request(self, request: Request) -> None:
+        if not request.legacy.target_network_id:
+            super().retry_request(request)
 
     def _reserve_new_request(self, request: Request) -> None:
         is_full = self.queue.waiting_count >= LEGACY_MAX_WAITING_REQUESTS
         if not self._try_reserve_request(request) and is_full and not self._state.rules_version:
             raise Refused("unavailable", "too many releases wait for reserved budget")
-
-    def _add_to_catalogue(
-        self, request: Request, release_id: bytes | None, network_snapshot_id: bytes
-    ) -> int:
-        number = super()._add_to_catalogue(request, release_id, network_snapshot_id)
-        if release_id and request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
-            self._archive.put_source(number, min(sorted(request.sources), key=len))
-        return number
 
 
 def move_redirected_key(archive: Archive, command: Admit, key_group: int | None) -> None:

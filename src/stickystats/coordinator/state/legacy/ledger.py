@@ -13,7 +13,7 @@ from stickystats.coordinator.state.model import QuotaAccount, Request
 
 class LegacyLedger(Ledger):
     def publish(self, request: Request) -> None:
-        if request.requires_charged_draws and self._state.rollback_id:
+        if request.legacy.requires_charged_draws and self._state.rollback_id:
             self.charge_deferred_quota(request)
         super().publish(request)
 

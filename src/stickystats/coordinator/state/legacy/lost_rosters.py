@@ -26,7 +26,7 @@ def has_lost_outcome(state: CoordinatorState, archive: Archive, request: Request
     """Return whether a site's view shows that `request` ended in the lost entries."""
     if not state.predates_rollback(request):
         return False
-    network = archive.get_network(request.target_network_id or request.network_snapshot_id)
+    network = archive.get_network(request.legacy.target_network_id or request.network_snapshot_id)
     return bool(list_sites_without_roster(state, archive, network.record.roster_id))
 
 
@@ -53,7 +53,9 @@ def is_replacement_recovered(state: CoordinatorState, archive: Archive, request:
     """
     if not state.predates_rollback(request):
         return False
-    old = archive.get_network(request.target_network_id or request.network_snapshot_id).record
+    old = archive.get_network(
+        request.legacy.target_network_id or request.network_snapshot_id
+    ).record
     roster_id = state.datasets[request.dataset].roster_id
     return set(old.sites).isdisjoint(archive.get_roster(roster_id).site_names) and any(
         archive.get_network(network_id).record.roster_id == roster_id

@@ -11,6 +11,7 @@ from stickystats.coordinator.state.model import (
     select_later_dates,
 )
 from stickystats.coordinator.state.registry.sites import is_removed
+from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_release_id, get_statistic_id
@@ -32,10 +33,11 @@ def recover_releases(machine: CoordinatorMachine, command: commands.RecoverRelea
             release.definitions,
             dict(zip(statistic_ids, map(parse_amount, release.costs), strict=True)),
             [Requester(release.analyst, release.purpose)],
-            is_quota_per_site=True,
-            vote_time_ms=time_ms,
-            site_times_ms=select_later_dates(release.site_times_ms, time_ms),
             restrictions=release.restrictions,
+            quota=QuotaReservation(is_per_site=True),
+            votes=RecordedVotes(
+                time_ms=time_ms, site_times_ms=select_later_dates(release.site_times_ms, time_ms)
+            ),
         )
         for identifier in (network_id, request.release_id) if release.inherited_contexts else ():
             machine.archive.add_inherited_contexts(identifier, list(release.inherited_contexts))

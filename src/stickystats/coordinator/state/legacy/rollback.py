@@ -21,7 +21,7 @@ def is_rollback_unfinished(state: CoordinatorState, archive: Archive) -> bool:
     rosters = [archive.get_roster(dataset.roster_id) for dataset in state.datasets.values()]
     sites = {*state.outdated_sites, *state.unrecovered_charges}
     return any(sites.intersection(roster.site_names) for roster in rosters) or any(
-        state.predates_rollback(request) or request.requires_charged_draws
+        state.predates_rollback(request) or request.legacy.requires_charged_draws
         for request in state.requests.values()
     )
 
@@ -128,7 +128,7 @@ def confirm_requesters(state: CoordinatorState, request: Request, sites: Iterabl
         raise Refused("site_policy", INVALIDATED_REQUEST_MESSAGE)
     is_confirmed = not any(state.is_site_unchecked(site) for site in sites)
     if is_confirmed:
-        request.requires_charged_draws |= is_invalidated
+        request.legacy.requires_charged_draws |= is_invalidated
         requesters = [Requester(item.analyst, item.purpose) for item in requesters]
     request.requesters = list(dict.fromkeys(requesters))
     return is_confirmed

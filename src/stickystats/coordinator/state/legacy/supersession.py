@@ -11,8 +11,6 @@ canonicalized its sources again, outside `apply`, and has logged the result in a
 Sources that are no longer equivalent then become separate requests.
 """
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state.accounting.restrictions import (
     assign_restrictions,
     list_older_schemas,
@@ -39,9 +37,9 @@ from stickystats.coordinator.state.legacy.sources import (
 )
 from stickystats.coordinator.state.model import (
     Request,
-    Senders,
     get_source_digest,
 )
+from stickystats.coordinator.state.request_parts import LegacyFields, QuotaReservation, Senders
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id
@@ -58,7 +56,7 @@ UNRESOLVABLE_REFUSAL = Refusal(
 class LegacySupersession(Supersession):
     def needs_dropped_site(self, request: Request) -> bool:
         """A drop that a rollback lost counts even if the site has returned since."""
-        network_id = request.target_network_id or request.network_snapshot_id
+        network_id = request.legacy.target_network_id or request.network_snapshot_id
         roster = self._archive.get_roster(self._state.datasets[request.dataset].roster_id)
         sites = self._archive.get_network(network_id).record.sites
         return not set(roster.site_names).issuperset(sites) or (
@@ -92,13 +90,17 @@ class LegacySupersession(Supersession):
     def resolve_request(self, command: ResolveRequest) -> None:
         """Ignore a `command` whose inputs have changed. The leader then makes another."""
         old, network_id = self._state.requests.get(command.release_id), command.network_snapshot_id
-        if old is None or old.target_network_id != network_id or self.needs_dropped_site(old):
+        if (
+            old is None
+            or old.legacy.target_network_id != network_id
+            or self.needs_dropped_site(old)
+        ):
             return
         forms = (command, *command.other_forms)
         digests = {digest for form in forms for digest in form.source_digests}
         mechanisms = {read_mechanism(form.definitions[0]) for form in forms if form.definitions}
         is_current = mechanisms <= {None, self._mechanisms.get_current(network_id)}
-        if digests != set(map(get_source_digest, old.sources)) or not is_current:
+        if digests != set(map(get_source_digest, old.legacy.sources)) or not is_current:
             return
         parts = [(select_sources(old, form.source_digests), form) for form in forms]
         successors = [
@@ -109,19 +111,21 @@ class LegacySupersession(Supersession):
         if not successors:
             return self._refuse_request(old)
         self._queue.remove_request(old)
-        if (unstored := old.senders.get(UNSTORED_SOURCE)) is not None:
+        if (unstored := old.legacy.senders.get(UNSTORED_SOURCE)) is not None:
             first_part = successors[0][0]  # Their keys stay bound unless this part is refused.
-            first_part.senders[UNSTORED_SOURCE] = unstored
-            first_part.key_groups += unstored.key_groups
+            first_part.legacy.senders[UNSTORED_SOURCE] = unstored
+            first_part.delivery.key_groups += unstored.key_groups
         targets: dict[bytes, bytes] = {}
-        ended_groups = set(old.key_groups)
+        ended_groups = set(old.delivery.key_groups)
         for part, request in successors:
-            targets |= dict.fromkeys(map(get_source_digest, part.sources), request.release_id)
-            ended_groups.difference_update(part.key_groups)
+            targets |= dict.fromkeys(
+                map(get_source_digest, part.legacy.sources), request.release_id
+            )
+            ended_groups.difference_update(part.delivery.key_groups)
             self._add_legacy_successor(part, request, keeps_votes=False)
         for key_group in sorted(ended_groups):
             self._archive.release_key_group(key_group)
-        old.target_network_id = successors[0][1].target_network_id or network_id
+        old.legacy.target_network_id = successors[0][1].legacy.target_network_id or network_id
         self._archive.put_redirect(old.release_id, create_redirect(old, targets))
         self._state.datasets[old.dataset].needs_retry = True
 
@@ -130,11 +134,13 @@ class LegacySupersession(Supersession):
         for release_id in form.recovered_ids:
             if isinstance(saved := self._archive.get_release(release_id), Saved):
                 saved_id = self._archive.get_catalogue_entry(saved.number).network_snapshot_id
-                return replace(old, release_id=release_id, target_network_id=saved_id)
+                request = old.copy(release_id=release_id)
+                request.legacy.target_network_id = saved_id
+                return request
         for release_id, context in form.inherited_ids:
             if context in self._archive.list_inherited_contexts(release_id):
                 # That release is open or saved, and answers every repeat on this snapshot.
-                return replace(old, release_id=release_id)
+                return old.copy(release_id=release_id)
         if not form.definitions:
             return None
         amounts = list(map(parse_amount, form.costs))
@@ -163,7 +169,7 @@ class LegacySupersession(Supersession):
             or isinstance(self._archive.get_release(request.release_id), Saved)
         ):
             return False
-        kept = replace(old, network_snapshot_id=request.network_snapshot_id)
+        kept = old.copy(network_snapshot_id=request.network_snapshot_id)
         kept.restrictions = self._keep_restrictions(old, request.network_snapshot_id)
         amounts = _list_amounts(request)
         return any(
@@ -178,7 +184,7 @@ class LegacySupersession(Supersession):
         dataset = self._state.datasets[name]
         members = set(self._archive.get_roster(dataset.roster_id).site_names)
         for request in filter(self.needs_dropped_site, requests):
-            old_id = request.target_network_id or request.network_snapshot_id
+            old_id = request.legacy.target_network_id or request.network_snapshot_id
             network = self._archive.get_network(old_id)
             snapshots = network.snapshots_by_site
             is_pooled = read_mechanism(request.definitions[0]) is not None
@@ -199,31 +205,31 @@ class LegacySupersession(Supersession):
     def _move_request(self, old: Request, network_id: bytes, keeps_votes: bool) -> None:
         is_lost = has_lost_outcome(self._state, self._archive, old)
         if is_lost := is_lost or is_replacement_recovered(self._state, self._archive, old):
-            old.requires_charged_draws = True
-            self._archive.add_recoverable_key_groups(old.release_id, old.key_groups)
+            old.legacy.requires_charged_draws = True
+            self._archive.add_recoverable_key_groups(old.release_id, old.delivery.key_groups)
             if keeps_votes:
                 network_id = self._find_recovered_network(old) or network_id
         if old.attempt:
             self._ledger.refund(old)
-        contexts = self._list_other_contexts(old, network_id, old.has_margin)
+        contexts = self._list_other_contexts(old, network_id, old.form.has_margin)
         network = self._archive.get_network(network_id)
         if keeps_votes and self._state.rules_version:
             # A recovered roster has no transitional one, so it can add a site.
             old_sites = self._archive.get_network(old.network_snapshot_id).record.sites
             keeps_votes = set(network.record.sites) <= set(old_sites)
         # Versions up to 0.5.0 logged no sources. Such a request keeps its costs.
-        if not old.sources:
+        if not old.legacy.sources:
             contexts = self._list_other_contexts(old, network_id, has_margin=False)
         is_restricted = (
-            old.sources
+            old.legacy.sources
             and has_category(old.definitions)
             and list_older_schemas(self._registry, network)
         )
-        if (contexts or is_restricted or (is_lost and old.sources)) and not keeps_votes:
+        if (contexts or is_restricted or (is_lost and old.legacy.sources)) and not keeps_votes:
             return self._defer_request(old, network_id)
         request = self._keep_definitions(old, network_id)
         redirect = Redirect(request.release_id)
-        if old.sources and not keeps_votes and self._can_widen_intervals(old, network_id):
+        if old.legacy.sources and not keeps_votes and self._can_widen_intervals(old, network_id):
             # A later `margin` can resolve to the cost of `old`, and must not follow the redirect.
             redirect = Redirect(request.release_id, network_snapshot_id=network_id)
         self._archive.put_redirect(old.release_id, redirect)
@@ -253,7 +259,7 @@ class LegacySupersession(Supersession):
         definitions = self._mechanisms.rebind_definitions(old.definitions, network_id)
         request = _create_successor(old, network_id, definitions, _list_amounts(old))
         request.restrictions = self._keep_restrictions(old, network_id)
-        may_have_margin = old.has_margin or not old.sources
+        may_have_margin = old.form.has_margin or not old.legacy.sources
         if mechanism := read_mechanism(old.definitions[0]):
             if may_have_margin and self._state.rules_version:
                 self._state.datasets[old.dataset].inherited_release_count += 1
@@ -263,7 +269,9 @@ class LegacySupersession(Supersession):
         elif contexts := self._list_other_contexts(old, network_id, may_have_margin):
             self._state.datasets[old.dataset].inherited_release_count += 1
             record = archive.get_network(old.network_snapshot_id).record
-            request.inherited_schema_version = old.inherited_schema_version or record.schema_version
+            request.form.inherited_schema_version = (
+                old.form.inherited_schema_version or record.schema_version
+            )
             for identifier in (network_id, request.release_id):
                 archive.add_inherited_contexts(identifier, contexts)
         return request
@@ -280,11 +288,11 @@ class LegacySupersession(Supersession):
         return [item for item in contexts if has_margin or item[0] != schema_version]
 
     def _defer_request(self, old: Request, network_id: bytes) -> None:
-        if not old.sources:
+        if not old.legacy.sources:
             return self._refuse_request(old)
         self._queue.remove_request(old)
         request = old.copy_without_attempt()
-        request.target_network_id = network_id
+        request.legacy.target_network_id = network_id
         self._queue.add_request(request)
 
     def _refuse_request(self, request: Request) -> None:
@@ -301,22 +309,24 @@ class LegacySupersession(Supersession):
         if (existing := self._state.requests.get(request.release_id)) is not None:
             if self._state.rules_version and not keeps_votes:
                 with self._queue.update_request(existing):
-                    existing.idempotency_keys += old.idempotency_keys
-                    existing.requires_charged_draws &= old.requires_charged_draws
+                    existing.legacy.idempotency_keys += old.legacy.idempotency_keys
+                    existing.legacy.requires_charged_draws &= old.legacy.requires_charged_draws
                     return merge_requests(existing, old)
             if existing.attempt:
                 self._ledger.refund(existing)
                 request.requesters = existing.requesters
             self._queue.remove_request(existing)
             predecessors.append(existing)
-        request.requires_charged_draws = all(item.requires_charged_draws for item in predecessors)
+        request.legacy.requires_charged_draws = all(
+            item.legacy.requires_charged_draws for item in predecessors
+        )
         for predecessor in predecessors:
-            request.idempotency_keys += predecessor.idempotency_keys
+            request.legacy.idempotency_keys += predecessor.legacy.idempotency_keys
             if self._state.rules_version:
                 merge_requests(request, predecessor)
             if predecessor.attempt and (keeps_votes or predecessor is existing):
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
-                request.vote_signatures |= predecessor.vote_signatures
+                request.votes.signatures |= predecessor.votes.signatures
         if request.supersedes:
             # Unchecked, because sites may already have charged for it. Its sites are a subset of
             # each predecessor's, so it reserves no more budget or quota than was just refunded.
@@ -340,8 +350,11 @@ def _create_successor(
         dict(zip(statistic_ids, amounts, strict=True)),
         old.requesters,
         value_count=old.value_count,
-        is_quota_per_site=old.is_quota_per_site,
-        sources=old.sources,
-        rollback_id=old.rollback_id,
-        senders=dict.fromkeys(old.senders, Senders()),  # `merge_requesters` adds those of `old`.
+        quota=QuotaReservation(is_per_site=old.quota.is_per_site),
+        legacy=LegacyFields(
+            sources=old.legacy.sources,
+            rollback_id=old.legacy.rollback_id,
+            # `merge_requesters` adds those of `old`.
+            senders=dict.fromkeys(old.legacy.senders, Senders()),
+        ),
     )

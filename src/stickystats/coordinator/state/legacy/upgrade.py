@@ -43,23 +43,26 @@ def _charge_deferred_quotas(state: CoordinatorState, admission: Admission) -> No
 
 
 def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
+    state.unindexed_entry_count = state.catalogue_size  # For `question_index`.
     state.unrecovered_charges, state.min_unrecovered_charges = {}, {}
     _charge_deferred_quotas(state, admission)
     for request in list(state.requests.values()):
         with admission.queue.update_request(request):
             is_unrecorded = 0 < request.attempt <= state.last_unrecorded_attempt
-            request.is_decided = bool(request.vote_signatures) or is_unrecorded
+            request.is_decided = bool(request.votes.signatures) or is_unrecorded
             request.is_decided |= bool(request.supersedes)  # Sites pass their votes on to it.
-            request.has_margin |= not request.sources  # Versions up to 0.5.0 did not log that.
-            if request.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
-                request.source = min(sorted(request.sources), key=len)
-            request.sources, request.senders = {}, {}
-            if request.rollback_id != state.rollback_id and request.has_margin:
-                admission.record_own_context(request)
-            request.rollback_id, request.requires_charged_draws = b"", False
+            request.form.has_margin |= (
+                not request.legacy.sources
+            )  # Versions up to 0.5.0 did not log that.
+            if request.legacy.sources and request.size_bytes > MAX_BYTES_WITHOUT_SOURCE:
+                request.form.source = min(sorted(request.legacy.sources), key=len)
+            request.legacy.sources, request.legacy.senders = {}, {}
+            if request.legacy.rollback_id != state.rollback_id and request.form.has_margin:
+                admission.catalogue.record_own_context(request)
+            request.legacy.rollback_id, request.legacy.requires_charged_draws = b"", False
             requesters = (Requester(item.analyst, item.purpose) for item in request.requesters)
             request.requesters = list(dict.fromkeys(requesters))
         if request.is_decided:
             admission.ledger.payers.add_request(request)
-        if request.target_network_id:
-            admission.withdraw_request(request, UNRESOLVED_REFUSAL)
+        if request.legacy.target_network_id:
+            admission.aborts.withdraw_request(request, UNRESOLVED_REFUSAL)

@@ -7,6 +7,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.commands import DEFAULT_QUOTA
 from stickystats.coordinator.state.model import Analyst, CoordinatorState, QuotaLimit, Refused
 from stickystats.privacy.amounts import parse_amount
+from stickystats.protocol.analyst_names import get_name_key
 from stickystats.protocol.times import format_time
 
 ANALYST_NAME_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,100}")
@@ -38,6 +39,11 @@ class Analysts:
             for name, analyst in state.analysts.items()
             if analyst.token_hash is not None
         }
+        # Versions up to 0.6.0 could register several names with one key.
+        self._names_by_key = {get_name_key(name): name for name in state.analysts}
+
+    def find_equivalent_name(self, name: str) -> str | None:
+        return self._names_by_key.get(get_name_key(name))
 
     def get_analyst(self, name: str) -> Analyst:
         if name not in self._state.analysts:
@@ -47,7 +53,7 @@ class Analysts:
     def check_token(self, token_hash: bytes, time_ms: int) -> str:
         """Return the name of the token's analyst. Raise `Refused` unless the token is active."""
         if (name := self._names_by_token.get(token_hash)) is None:
-            raise Refused("unauthenticated", "the bearer token is unknown or revoked")
+            return self._check_session(token_hash, time_ms)
         analyst = self._state.analysts[name]
         token_state = get_token_state(analyst, time_ms)
         if token_state == "active":
@@ -64,19 +70,45 @@ class Analysts:
             detail += ", or else the operator, with `stickystats cluster reset-token`"
         raise Refused("unauthenticated", detail)
 
+    def _check_session(self, session_hash: bytes, time_ms: int) -> str:
+        if (session := self._state.analyst_sessions.get(session_hash)) is None:
+            detail = "the bearer token is unknown or revoked, or its session has ended"
+            raise Refused("unauthenticated", detail)
+        if time_ms >= session.expires_ms:
+            expiry = format_time(session.expires_ms)
+            raise Refused("unauthenticated", f"the session expired at {expiry}")
+        return session.analyst
+
+    def list_session_hashes(self, name: str) -> list[bytes]:
+        """Return the oldest first. Expired sessions stay until the next sign-in of any analyst."""
+        return [key for key, item in self._state.analyst_sessions.items() if item.analyst == name]
+
+    def close_sessions(self, name: str) -> None:
+        for session_hash in self.list_session_hashes(name):
+            del self._state.analyst_sessions[session_hash]
+
     def create_analyst(self, command: commands.CreateAnalyst) -> None:
         if not ANALYST_NAME_PATTERN.fullmatch(command.name):
             raise ValueError("an analyst's name has 1 to 100 characters, and no control character")
+        if command.name in (".", "..") and self._state.rules_version >= 2:
+            raise ValueError(f"{command.name!r} is not a valid name")  # No URL path can hold it.
         if (existing := self._state.analysts.get(command.name)) is not None:
             if existing.token_hash == command.token_hash:
                 return
             raise ValueError(f"analyst {command.name!r} already exists")
+        equivalent_name = self.find_equivalent_name(command.name)
+        if equivalent_name is not None and self._state.rules_version >= 2:
+            raise ValueError(
+                f"analyst {equivalent_name!r} already exists, and {command.name!r} is another "
+                "spelling of that name"
+            )
         self._state.analysts[command.name] = Analyst(
             None,
             command.is_administrator,
             self._parse_quota(command.quota),
             has_default_quota=command.has_default_quota,
         )
+        self._names_by_key[get_name_key(command.name)] = command.name
         self.set_token(
             commands.SetToken(command.name, command.token_hash, command.token_expires_ms)
         )
@@ -102,6 +134,7 @@ class Analysts:
         analyst = self._state.analysts[name]
         self._names_by_token.pop(analyst.token_hash or b"", None)
         analyst.token_hash = None
+        self.close_sessions(name)
 
     def confirm_operator_token(self, command: commands.ConfirmOperatorToken) -> None:
         name = self._names_by_token.get(command.token_hash)

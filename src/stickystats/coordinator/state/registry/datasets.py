@@ -8,7 +8,9 @@ from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.registry import schemas
 from stickystats.coordinator.state.registry.analysts import Analysts, parse_quota_limit
+from stickystats.coordinator.state.registry.returning_rosters import index_rosters
 from stickystats.coordinator.state.registry.revocations import repeat_revocations, track_revocations
+from stickystats.coordinator.state.registry.sign_on import SignOn
 from stickystats.coordinator.state.registry.sites import (
     invite_site,
     is_removed,
@@ -43,6 +45,7 @@ class Registry:
         self._state = state
         self._archive = archive
         self.analysts = Analysts(state)
+        self.sign_on = SignOn(state, self.analysts)
         self.open_roster_ids: Iterable[bytes] = ()  # A live view of those of the open requests.
 
     def get_dataset(self, name: str) -> Dataset:
@@ -155,10 +158,15 @@ class Registry:
             case commands.SetDefaultQuota():
                 self.get_dataset(command.dataset).default_quota = parse_quota_limit(command.total)
                 return
+            case commands.SetDefaultMargin():
+                self.get_dataset(command.dataset).default_margin = command.margin
+                return
             case commands.SetToken():
                 return self.analysts.set_token(command)
             case commands.ConfirmToken():
                 return self.analysts.confirm_token(command)
+            case _ if isinstance(command, commands.SignOnCommand):
+                return self.sign_on.apply_command(command)
             case commands.RecordLostRevocations():
                 return repeat_revocations(self._state, self.analysts, command.revocation_ids)
             case commands.RegisterSite():
@@ -219,11 +227,37 @@ class Registry:
             and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
         )
         dataset.is_draining = bool(is_activated and needs_drain and needs_drain(proposed_ids[0]))
-        if is_activated := is_activated and not dataset.is_draining:
-            dataset.roster_id, dataset.proposed_roster_id = proposed_ids[0], None
+        is_activated = is_activated and not dataset.is_draining
+        roster_id = proposed_ids[0] if is_activated else dataset.roster_id
+        dataset.missing_sites = self._find_missing_sites(name, roster_id)
+        if is_activated:
+            if self._state.rules_version >= 2:
+                index_rosters(self._archive, dataset.roster_id, roster_id)
+            dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
         return is_activated
+
+    def list_missing_sites(self, network_snapshot_id: bytes) -> list[str]:
+        """Return the sites that its releases lack, unless their drop has become permanent."""
+        record = self._archive.get_network(network_snapshot_id).record
+        if not record.missing_sites:
+            return []
+        return sorted(self._get_membership(record.dataset).intersection(record.missing_sites))
+
+    def _get_membership(self, dataset_name: str) -> set[str]:
+        dataset = self._state.datasets[dataset_name]
+        return {*self._archive.get_roster(dataset.roster_id).site_names, *dataset.missing_sites}
+
+    def _find_missing_sites(self, dataset_name: str, roster_id: bytes) -> tuple[str, ...]:
+        sites = self._archive.get_roster(roster_id).site_names
+        if not (omitted_sites := self._get_membership(dataset_name).difference(sites)):
+            return ()
+        views = filter(None, (self.get_view(site, dataset_name) for site in sites))
+        approved_ids = filter(None, {view.policy.approved_roster_id for view in views})
+        rosters = filter(None, map(self._archive.find_roster, approved_ids))
+        approved_sites = {site for roster in rosters for site in roster.site_names}
+        return tuple(sorted(omitted_sites & approved_sites))
 
     def _has_unreported_member(self, roster_id: bytes) -> bool:
         """Its report can show that an attempt is decided, which a drop must then not refuse."""
@@ -283,6 +317,7 @@ class Registry:
                 sites,
                 tuple(names),
                 tuple(snapshot.as_of for snapshot in snapshots),
+                self._find_missing_sites(dataset_name, roster_id),
             ),
         )
         return network_id

@@ -6,8 +6,10 @@ from typing import Literal
 import msgspec
 
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.registry.default_margin import get_default_margin
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version, has_latest_schema
 from stickystats.privacy.amounts import format_amount
+from stickystats.privacy.default_margin import DefaultMargin
 from stickystats.protocol.roster import get_key_fingerprint
 from stickystats.query.schema.code_declarations import get_request_schema
 
@@ -50,6 +52,7 @@ class DatasetOverview(msgspec.Struct, forbid_unknown_fields=True):
     proposed_roster: str | None
     sites: list[MemberOverview]
     holding_releases: list[HoldingRelease]
+    default_margin: DefaultMargin
 
 
 class NetworkOverview(msgspec.Struct, forbid_unknown_fields=True):
@@ -118,6 +121,7 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         None if dataset.proposed_roster_id is None else dataset.proposed_roster_id.hex(),
         members,
         list_holding_releases(machine, name),
+        get_default_margin(machine, name),
     )
 
 

@@ -1,4 +1,4 @@
-"""Keeps revoked tokens, invitations and sites out after a rollback of the coordinator.
+"""Keeps revoked tokens, sign-on settings, invitations and sites out after a rollback.
 
 Each credential has an id. The coordinator sends the ids of the revoked ones to every site, which
 logs them, and reports any that the coordinator later omits. An id is a hash over a secret that the
@@ -9,8 +9,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.model import Analyst, CoordinatorState
 from stickystats.coordinator.state.registry.analysts import Analysts
+from stickystats.coordinator.state.registry.sign_on import disable_sign_on
 from stickystats.coordinator.state.registry.sites import remove_site
 from stickystats.protocol.messages import MAX_REVOCATION_IDS, REVOCATION_ID_BYTES
 from stickystats.query.identity import hash_fields
@@ -30,7 +31,7 @@ def track_revocations(state: CoordinatorState, command: commands.Command) -> Ite
     analysts: Iterable[str] = ()
     sites: Iterable[str] = ()
     match command:
-        case commands.SetToken():
+        case commands.SetToken() | commands.LinkIdentity():
             analysts = [command.name] if command.name in state.analysts else []
         case commands.InviteSite() | commands.RemoveSite():
             sites = [command.site]
@@ -50,8 +51,10 @@ def track_revocations(state: CoordinatorState, command: commands.Command) -> Ite
 
 def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterable[bytes]) -> None:
     lost_ids = set(ids).difference(state.revocation_ids)
+    if lost_ids.intersection(_list_settings_ids(state)):
+        disable_sign_on(state)
     for name in state.analysts:
-        if lost_ids.intersection(_list_ids(state, [name], ())):
+        if lost_ids.intersection(_list_analyst_ids(state.analysts[name])):
             analysts.clear_token(name)
     for name, invitation in list(state.invitations.items()):
         if not invitation.is_used and _get_site_id(state, name, b"invitation") in lost_ids:
@@ -69,11 +72,9 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
 def _list_ids(
     state: CoordinatorState, analysts: Iterable[str], sites: Iterable[str]
 ) -> list[bytes]:
-    ids = [
-        hash_fields("revoked token", token_hash)[:REVOCATION_ID_BYTES]
-        for name in analysts
-        if (token_hash := state.analysts[name].token_hash) is not None
-    ]
+    ids = _list_settings_ids(state)
+    for name in analysts:
+        ids += _list_analyst_ids(state.analysts[name])
     for name in sites:
         if name in state.invitations and not state.invitations[name].is_used:
             ids.append(_get_site_id(state, name, b"invitation"))
@@ -81,6 +82,21 @@ def _list_ids(
             subjects = (b"membership", *_split_certificates(authority))
             ids += [_get_site_id(state, name, subject) for subject in subjects]
     return ids
+
+
+def _list_settings_ids(state: CoordinatorState) -> list[bytes]:
+    if state.sign_on is None:
+        return []
+    return [hash_fields("revoked sign-on", state.sign_on.settings_id)[:REVOCATION_ID_BYTES]]
+
+
+def _list_analyst_ids(analyst: Analyst) -> list[bytes]:
+    if analyst.token_hash is None:
+        return []
+    ids = [hash_fields("revoked token", analyst.token_hash)]
+    if (identity := analyst.identity) is not None:
+        ids.append(hash_fields("revoked identity", analyst.token_hash, identity.link_id))
+    return [item[:REVOCATION_ID_BYTES] for item in ids]
 
 
 def _get_site_id(state: CoordinatorState, name: str, subject: bytes) -> bytes:

@@ -1,24 +1,31 @@
-"""Which column indexes a table, and which of its codes a filter can match."""
+"""Which columns index a table, and which of its codes a filter can match."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import Expansion
 from stickystats.query.events.nodes import Node
-from stickystats.query.events.planning.vectors import CodeBounds
+from stickystats.query.events.planning.domains import CodeBounds
 from stickystats.query.schema.event_tables import EventTable
-from stickystats.query.schema.model import Schema
+from stickystats.query.schema.model import Column, Schema
+
+# With observation periods, each table stores whether its event's start is within one.
+OBSERVED_COLUMN = Column("#observed", "boolean", minimum=0, maximum=1, nullable=False)
+_SOURCE_COLUMN = "source_code"
 
 
-def find_index_column(schema: Schema, table: EventTable) -> str | None:
-    """Return `code`, or else the first code column. This is part of the store's format.
+def list_index_columns(schema: Schema, table: EventTable) -> list[str | None]:
+    """Return `code`, or else the first code column, and then `source_code`.
 
-    A table without an index, such as the periods, is stored in the order of patient and start.
+    This is part of the store's format. A table without a code column, and the periods, have the
+    index None, and are stored in the order of patient and start.
     """
     names = [column.name for column in table.columns if column.type == "code"]
     if not names or table.name == schema.observation_periods:
-        return None
-    return "code" if "code" in names else names[0]
+        return [None]
+    first_name = "code" if "code" in names else names[0]
+    return [first_name, *({_SOURCE_COLUMN} & {*names} - {first_name})]
 
 
 def get_code_bounds(has_code: Node) -> CodeBounds:
@@ -27,26 +34,54 @@ def get_code_bounds(has_code: Node) -> CodeBounds:
     return expansion.bounds
 
 
+def is_observation_test(condition: Node) -> bool:
+    """Return whether `condition` holds exactly if the event's start is within a period."""
+    match condition.operation, condition.operands:
+        case ops.InRanges([(first, last)], null=False), [value]:
+            low, high = -math.inf if first is None else first, math.inf if last is None else last
+        case _:
+            return False
+    match value.operation, [operand.operation for operand in value.operands]:
+        case ops.Field("period_start" | "period_end"), _:
+            return low <= value.value_type.minimum and value.value_type.maximum <= high
+        case ops.Linear(coefficients, constant=0), [ops.Field(left), ops.Field(right)]:
+            if coefficients == (-1, 1):
+                left, right = right, left
+            if (low, high) == (0, math.inf):
+                left, right, low, high = right, left, -high, low
+            is_comparison = sorted(coefficients) == [-1, 1] and (low, high) == (-math.inf, 0)
+            return is_comparison and (left, right) in (
+                ("period_start", "start"),
+                ("start", "period_end"),
+            )
+    return False
+
+
 def split_condition(
-    condition: Node, column_name: str | None
-) -> tuple[CodeBounds | None, list[Node]]:
-    """Return the codes to scan, or None for all, and the conjuncts that remain to be tested."""
-    match condition.operation:
-        case ops.HasCode(negated=False):
-            if column_name and condition.operands[0].operation == ops.Field(column_name):
-                return get_code_bounds(condition), []
-        case ops.And():
-            for term in condition.operands:
-                bounds, remaining = split_condition(term, column_name)
-                if bounds is not None:
-                    return bounds, remaining + [item for item in condition.operands if item != term]
-        case ops.Or():
-            results = [split_condition(term, column_name) for term in condition.operands]
-            if all(bounds is not None for bounds, _ in results):
-                is_exact = not any(remaining for _, remaining in results)
-                merged = _merge_bounds({bounds for bounds, _ in results if bounds})
-                return merged, [] if is_exact else [condition]
-    return None, [condition]
+    condition: Node, index_names: Sequence[str | None]
+) -> tuple[dict[int, CodeBounds], list[Node]]:
+    """Return the codes to scan per index, if any, and the conjuncts that remain to be tested."""
+    match condition.operation, condition.operands:
+        case ops.HasCode(negated=False), (Node(operation=ops.Field(name)), _) if (
+            name in index_names
+        ):
+            return {index_names.index(name): get_code_bounds(condition)}, []
+        case ops.And(), terms:
+            splits = {term: split_condition(term, index_names) for term in terms}
+            if indexed_terms := [term for term in terms if splits[term][0]]:
+                best = min(indexed_terms, key=lambda term: sorted(splits[term][0]))
+                return splits[best][0], splits[best][1] + [
+                    term for term in terms if term is not best
+                ]
+        case ops.Or(), terms:
+            results = [split_condition(term, index_names) for term in terms]
+            if all(sets for sets, _ in results):
+                merged = {
+                    number: _merge_bounds({sets[number] for sets, _ in results if number in sets})
+                    for number in sorted({number for sets, _ in results for number in sets})
+                }
+                return merged, [condition] if any(remaining for _, remaining in results) else []
+    return {}, [condition]
 
 
 def _merge_bounds(sets: Iterable[CodeBounds]) -> CodeBounds:

@@ -1,204 +1,266 @@
 """Translates each node of a form into vectors."""
 
-from collections.abc import Callable, Mapping
-from functools import cache, partial, reduce
-
-from msgspec.structs import replace
+from collections.abc import Mapping
+from functools import partial, reduce
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node, list_nodes
+from stickystats.query.events.planning.domains import PATIENTS, Support
 from stickystats.query.events.planning.indexes import (
-    find_index_column,
+    OBSERVED_COLUMN,
     get_code_bounds,
+    is_observation_test,
+    list_index_columns,
     split_condition,
 )
-from stickystats.query.events.planning.relations import Relation
+from stickystats.query.events.planning.relations import Relation, unite_relations
+from stickystats.query.events.planning.scans import Scanner, get_column_extent
 from stickystats.query.events.planning.vectors import (
+    FLAGS,
     MAXIMUM,
     MAXIMUM_OR_NULL,
     MINIMUM,
     MINIMUM_OR_NULL,
     NULL,
-    PATIENTS,
-    Domain,
     Reference,
     Vector,
     VectorBuilder,
 )
 from stickystats.query.events.planning.windows import Interval, Window
-from stickystats.query.events.value_types import merge_types
 from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
 from stickystats.query.schema.model import Column, Schema
+
+_MAX_LAZY_DEPTH = 24  # Deeper nodes are planned in order, which limits the recursion.
 
 
 def plan_program(outputs: Mapping[str, Node], schema: Schema) -> list[Vector]:
     """Return the vectors that compute and write `outputs`, in an order of evaluation."""
     planner = _Planner(schema, list_nodes(outputs.values()))
     needed = {planner.write_output(name, node) for name, node in outputs.items()}
-    for vector in reversed(planner.builder.vectors.values()):
-        if vector in needed:
-            needed.update(vector.operands)
-    return [vector for vector in planner.builder.vectors.values() if vector in needed]
+    vectors, sorted_keys = planner.builder.vectors.values(), dict[Vector, Vector]()
+    for vector in reversed(vectors):
+        if vector not in needed:
+            continue
+        match vector.kernel, vector.operands:
+            case "gather_values", (keys, Vector(kernel="sort_indexes") as order) if (
+                order.operands == (keys,)
+            ):
+                sorted_keys[order] = vector
+                needed.add(keys)
+            case _:
+                needed.update(vector.operands)
+    for order, vector in sorted_keys.items():
+        if order not in needed:  # Sorting the keys alone is cheaper.
+            vector.kernel, vector.operands, vector.parameters = (
+                "sort_keys",
+                order.operands,
+                order.parameters,
+            )
+    return [vector for vector in vectors if vector in needed]
 
 
 class _Planner:
     """A method's `scope` has the current events, and its result has one element for each."""
 
     def __init__(self, schema: Schema, nodes: list[Node]) -> None:
-        self.builder = builder = VectorBuilder()
+        self.builder = builder = VectorBuilder(schema.max_events)
         self._schema = schema
         self._values: dict[tuple[Node, object], Vector] = {}
-        self._relations: dict[Node, Relation] = {}
+        self._relations: dict[tuple[Node, Support], Relation] = {}
+        self._sorted_relations: dict[Relation, Relation] = {}
+        self._ordered_nodes = set[Node]()  # These need the current events sorted by start.
+        for node in nodes:
+            match node.operation:
+                case ops.Window() | ops.Field("period_start" | "period_end"):
+                    self._ordered_nodes.add(node)
+            if node.fields and not self._ordered_nodes.isdisjoint(node.operands):
+                self._ordered_nodes.add(node)
+        self._scanner = Scanner(builder, schema, nodes)
         self._patients = Relation(
             builder,
             builder.fill_indexes(PATIENTS),
             builder.fill_constant(PATIENTS, 1),
-            self._read_patient_column,
+            self._scanner.read_patient_column,
+            (),
         )
-        # A category is its rank among all texts, so that any two compare and sort as text.
-        columns = [node.type for node in nodes if isinstance(node.type, Column)]
         for node in nodes:
-            if isinstance(node.operation, ops.Table):
-                columns += node.events_type.columns.values()
-        value_lists = {id(column.values): column.values for column in columns}
-        texts = sorted(set[str]().union(*value_lists.values()))
-        self._ranks = {text: rank for rank, text in enumerate(texts)}
-        for node in nodes:  # In this order, no call recurses through nodes without fields.
-            if not node.fields and isinstance(node.operation, ops.EventsOperation):
-                self._relations[node] = self._build_relation(node)
-            elif not node.fields and isinstance(node.type, Column) and node.type.type != "codes":
-                self._plan_value(node, self._patients)
+            if node.depth > _MAX_LAZY_DEPTH and not node.fields:
+                if isinstance(node.operation, ops.EventsOperation):
+                    self._plan_events(node, ())
+                elif isinstance(node.type, Column):
+                    self._plan_value(node, self._patients)
 
     def write_output(self, name: str, node: Node) -> Vector:
         values, column = self._plan_value(node, self._patients), node.value_type
         if column.type == "category":
-            indexes = [column.value_indexes.get(text, NULL) for text in self._ranks]
+            indexes = [column.value_indexes.get(text, NULL) for text in self._scanner.text_ranks]
             values = self.builder.map_values(indexes, values)
-        return self.builder.add_vector("write_planes", values, reference=Reference("output", name))
+        extent, reference = get_column_extent(column), Reference("output", name)
+        return self.builder.add_vector("write_planes", extent, values, reference=reference)
 
-    def _rank_categories(self, values: Vector, column: Column) -> Vector:
-        if column.type != "category":
-            return values
-        return self.builder.map_values([self._ranks[text] for text in column.values], values)
+    def _read_column(self, events: Relation, name: str) -> Vector:
+        if name in PERIOD_COLUMNS:
+            return self._scanner.read_period_column(events, name)
+        return events.read_column(name)
 
-    def _read_patient_column(self, name: str) -> Vector:
-        reference = Reference("patient_column", name)
-        values = self.builder.add_vector("read_planes", domain=PATIENTS, reference=reference)
-        return self._rank_categories(values, self._schema.get_column(name))
+    def _prepare_scope(self, events: Relation, *values: Node) -> Relation:
+        """Return `events` in an order in which `values` can be planned."""
+        if self._ordered_nodes.isdisjoint(values):
+            return events
+        # Relations with other weights then share the columns, and so can be united cheaply.
+        ones = self.builder.fill_constant(events.patients.domain, 1)
+        if (unweighted := events._replace(weights=ones)) not in self._sorted_relations:
+            self._sorted_relations[unweighted] = unweighted.sort_by_start()
+        return self._sorted_relations[unweighted]._replace(weights=events.sort_by_start().weights)
 
-    def _scan_table(self, table_name: str, condition: Node | None = None) -> Relation:
-        builder, table = self.builder, self._schema.find_table(table_name)
-        assert table is not None
-        index_name = find_index_column(self._schema, table)
-        bounds, terms = split_condition(condition, index_name) if condition else (None, [])
-        domain = builder.add_domain(Domain(table_name, bounds))
-        columns = {column.name: column for column in table.columns}
-
-        @cache
-        def read_column(name: str) -> Vector:
-            if name == index_name:
-                return builder.add_vector("read_codes", domain=domain)
-            column = columns["start" if name == "end" and not table.has_end else name]
-            reference = Reference("event_column", column.name)
-            values = builder.add_vector("read_column", domain=domain, reference=reference)
-            return self._rank_categories(values, column)
-
-        reference = Reference("event_column", self._schema.key)
-        patients = builder.add_vector("read_column", domain=domain, reference=reference)
-        events = Relation(builder, patients, builder.fill_constant(domain, 1), read_column)
-        for term in terms:
+    def _filter_events(self, events: Relation, terms: list[Node]) -> Relation:
+        terms = [
+            item
+            for term in terms
+            for item in (term.operands if isinstance(term.operation, ops.And) else [term])
+        ]
+        if events.has_stored_starts and any(map(is_observation_test, terms)):
+            events = events.apply_filter(events.read_column(OBSERVED_COLUMN.name))
+            terms = [term for term in terms if not is_observation_test(term)]
+        for term in sorted(terms, key=self._ordered_nodes.__contains__):
+            events = self._prepare_scope(events, term)
             events = events.apply_filter(self._plan_value(term, events))
         return events
 
-    def _read_column(self, events: Relation, name: str) -> Vector:
-        if name not in PERIOD_COLUMNS:
-            return events.read_column(name)
-        periods = self._scan_table(self._schema.observation_periods or "")
-        dates = list(map(periods.read_column, DATE_COLUMNS))
-        operands = (events.patients, events.read_column("start"), periods.find_segments(), *dates)
-        indexes = self.builder.add_vector("find_periods", *operands)
-        return self.builder.gather_values(dates[PERIOD_COLUMNS.index(name)], indexes)
+    def _scan_table(
+        self, table_name: str, support: Support, condition: Node | None = None
+    ) -> Relation:
+        table = self._schema.find_table(table_name)
+        assert table is not None
+        index_names = list_index_columns(self._schema, table)
+        sets, terms = split_condition(condition, index_names) if condition else ({}, [])
+        return self._filter_events(self._scanner.scan_table(table, sets, support), terms)
 
-    def _build_relation(self, node: Node) -> Relation:
-        if isinstance(node.operation, ops.Table):
-            return self._scan_table(node.operation.name)
-        source, *arguments = node.operands
-        events, columns = self._relations[source], source.events_type.columns
+    def _find_support(self, node: Node) -> Support:
+        """Outside the result, the value `node` is null, or the condition `node` is false."""
         match node.operation:
-            case ops.Filter() if isinstance(source.operation, ops.Table):
-                return self._scan_table(source.operation.name, arguments[0])
-            case ops.Filter():
-                return events.apply_filter(self._plan_value(arguments[0], events))
-            case ops.SetDates():
-                start, end = (self._plan_value(argument, events) for argument in arguments)
-                dates = {"start": start, "end": end}
-                return events._replace(
-                    read_column=lambda name: dates.get(name) or events.read_column(name)
-                )
-            case ops.Eras(gap_days):
-                return events.merge_eras(columns, gap_days)
-            case ops.Union():
-                return self._build_union([self._relations[operand] for operand in node.operands])
-        return events.select_event(columns, isinstance(node.operation, ops.Last))
+            case ops.Aggregate("only" | "min" | "max" | "sum") if not node.fields:
+                return self._plan_events(node.operands[0], ()).support
+            case ops.And():
+                operands = list(node.operands)
+            case ops.Linear() | ops.InRanges(null=False):
+                # A condition that is false is not null.
+                operands = [
+                    item
+                    for item in node.operands
+                    if not isinstance(item.operation, ops.ConditionOperation)
+                ]
+            case _:
+                return ()
+        return next(filter(None, map(self._find_support, operands)), ())
 
-    def _build_union(self, parts: list[Relation]) -> Relation:
-        builder = self.builder
-        domain = builder.add_domain(Domain(parts=tuple(part.patients.domain for part in parts)))
-        join_vectors = partial(builder.add_vector, "concatenate_vectors", domain=domain)
-        return Relation(
-            builder,
-            join_vectors(*[part.patients for part in parts]),
-            join_vectors(*[part.mask for part in parts]),
-            cache(lambda name: join_vectors(*[part.read_column(name) for part in parts])),
+    def _plan_events(self, node: Node, support: Support) -> Relation:
+        if (key := (node, support)) not in self._relations:
+            self._relations[key] = self._build_relation(node, support)
+        return self._relations[key]
+
+    def _build_relation(self, node: Node, support: Support) -> Relation:
+        """Outside `support`, the result can have wrong events."""
+        if isinstance(node.operation, ops.Table):
+            return self._scan_table(node.operation.name, support)
+        source, *arguments = node.operands
+        if support and node.depth > _MAX_LAZY_DEPTH:
+            return self._plan_events(node, ())
+        if isinstance(node.operation, ops.Filter):
+            support = self._find_support(arguments[0]) or support
+            if isinstance(source.operation, ops.Table):
+                return self._scan_table(source.operation.name, support, arguments[0])
+        events = self._plan_events(source, support)
+        match node.operation:
+            case ops.Filter():
+                return self._filter_events(events, arguments)
+            case ops.SetDates():
+                return self._set_dates(self._prepare_scope(events, *arguments), arguments)
+            case ops.Eras(gap_days):
+                return events.merge_eras(gap_days)
+            case ops.Union():
+                return unite_relations([self._plan_events(item, support) for item in node.operands])
+        return events.select_event(source.events_type.columns, isinstance(node.operation, ops.Last))
+
+    def _set_dates(self, events: Relation, values: list[Node]) -> Relation:
+        dates = {
+            name: self._plan_value(value, events)
+            for name, value in zip(DATE_COLUMNS, values, strict=True)
+        }
+        return events._replace(
+            read_column=lambda name: dates.get(name) or events.read_column(name),
+            has_stored_starts=events.has_stored_starts
+            and dates["start"] is events.read_column("start"),
         )
+
+    def _test_existence(self, node: Node) -> Vector:
+        while isinstance(node.operation, ops.First | ops.Last | ops.Eras | ops.SetDates):
+            node = node.operands[0]
+        if isinstance(node.operation, ops.Union) and node.depth <= _MAX_LAZY_DEPTH:
+            flags = map(self._test_existence, dict.fromkeys(node.operands))
+            return reduce(partial(self.builder.select_extreme, MAXIMUM), flags)
+        return self._plan_events(node, ()).test_existence()
 
     def _build_window(self, node: Node, scope: Relation) -> Relation | Window:
         """With one current event per patient, a window is an ordinary filter."""
         builder, (source, *bounds) = self.builder, node.operands
-        inner, intervals = self._relations[source], []
-        limits: dict[tuple[str, str], list[Vector]] = {}
+        inner, equalities = self._plan_events(source, scope.support), []
+        limits: dict[Vector, dict[str, Vector]] = {
+            inner.read_column(name): {} for name in DATE_COLUMNS
+        }
         for bound in bounds:
             assert isinstance(bound.operation, ops.Bound)
-            name, (value,) = bound.operation.column, bound.operands
+            name, operator, (value,) = (
+                bound.operation.column,
+                bound.operation.operator,
+                bound.operands,
+            )
             if name in DATE_COLUMNS:
-                limit = self._plan_value(value, scope)
-                limits.setdefault((name, bound.operation.operator), []).append(limit)
+                # The tightest limit applies, or null if any is null.
+                extreme = MAXIMUM_OR_NULL if operator == ">=" else MINIMUM_OR_NULL
+                limit, sides = self._plan_value(value, scope), limits[inner.read_column(name)]
+                sides[operator] = builder.select_extreme(extreme, sides.get(operator, limit), limit)
                 continue
             column = source.get_event_column(name)
-            merged = replace(merge_types([column, value.value_type]), name=name)
-            term = (10 ** (merged.scale - column.scale), self._read_column(inner, name))
-            limit = self._plan_scaled_value(value, scope, merged.scale)
-            intervals.append(Interval(merged, builder.add_terms([term]), limit, limit))
-        for name in DATE_COLUMNS:
-            if (name, ">=") in limits or (name, "<=") in limits:
-                low = self._merge_limits(limits.get((name, ">="), []), scope, is_low=True)
-                high = self._merge_limits(limits.get((name, "<="), []), scope, is_low=False)
-                column = replace(source.get_event_column(name), name=name)
-                intervals.append(Interval(column, inner.read_column(name), low, high))
-        if not scope.is_single:
-            return Window(scope, inner, intervals)
-        for _, values, low, high in intervals:
-            low, high = inner.broadcast_values(low), inner.broadcast_values(high)
-            inner = inner.apply_filter(builder.add_vector("test_between", values, low, high))
+            scale = max(column.scale, value.value_type.scale)
+            values = builder.add_terms(
+                [(10 ** (scale - column.scale), self._read_column(inner, name))]
+            )
+            equalities.append((values, self._plan_scaled_value(value, scope, scale)))
+        intervals = [
+            Interval(values, sides.get(">="), sides.get("<="))
+            for values, sides in limits.items()
+            if sides
+        ]
+        if not scope.has_one_element:
+            return Window(
+                scope,
+                inner,
+                equalities,
+                intervals or [Interval(inner.read_column("start"), None, None)],
+            )
+        for values, low, high in [*intervals, *[Interval(x, y, y) for x, y in equalities]]:
+            low = low or builder.fill_constant(PATIENTS, values.low)
+            high = high or builder.fill_constant(PATIENTS, values.high)
+            operands = (values, inner.broadcast_values(low), inner.broadcast_values(high))
+            inner = inner.apply_filter(builder.test_between(*operands))
         return inner
-
-    def _merge_limits(self, limits: list[Vector], scope: Relation, is_low: bool) -> Vector:
-        """Return the tightest limit, or null if any is null."""
-        if not limits:
-            value = -ops.MAX_UNITS if is_low else ops.MAX_UNITS
-            return self.builder.fill_constant(scope.patients.domain, value)
-        extreme = MAXIMUM_OR_NULL if is_low else MINIMUM_OR_NULL
-        return reduce(partial(self.builder.select_extreme, extreme), limits)
 
     def _aggregate_events(self, source: Node, scope: Relation, function: str, name: str) -> Vector:
         builder, columns, selection = self.builder, source.events_type.columns, None
+        if function == "only" and name == "start" and _is_first_era(source):
+            source, function = source.operands[0].operands[0], "min"
         while source.fields and not isinstance(source.operation, ops.Window):
             selection, source = source.operation, source.operands[0]  # The innermost one decides.
-        events = self._build_window(source, scope) if source.fields else self._relations[source]
+        events = (
+            self._build_window(source, scope) if source.fields else self._plan_events(source, ())
+        )
         is_last = isinstance(selection, ops.Last)
         if selection is not None and isinstance(events, Window):
             indexes = events.find_event(columns, is_last, name)
-            values = builder.gather_values(self._read_column(events.inner, name), indexes)
+            values = builder.gather_values(
+                self._read_column(events.inner, name), indexes, fallback=NULL
+            )
             return builder.test_range(values) if function.startswith("count") else values
         if selection is not None and isinstance(events, Relation):
             events = events.select_event(columns, is_last)
@@ -206,14 +268,10 @@ class _Planner:
             return events.count_events()
         values = self._read_column(events.inner if isinstance(events, Window) else events, name)
         if function in ("only", "min", "max"):
-            extreme = MAXIMUM if function == "max" else MINIMUM
-            if isinstance(events, Window):
-                return events.find_extreme(extreme, values, columns[name])
-            return events.reduce_values(extreme, values)
-        if columns[name].nullable:
-            events = events.apply_filter(builder.test_range(values))
+            return events.find_extreme(MAXIMUM if function == "max" else MINIMUM, values)
+        events = events.apply_filter(builder.test_range(values))
         if function == "count_distinct":
-            return events.count_distinct(values, columns[name])
+            return events.count_distinct(values)
         has_values = builder.test_range(events.count_events(), 1)
         return builder.select_values(has_values, events.sum_values(values))
 
@@ -232,10 +290,10 @@ class _Planner:
         builder, operands = self.builder, node.operands
         match node.operation:
             case ops.Scalar(value=value):
-                units = self._ranks[value] if isinstance(value, str) else value
+                units = self._scanner.text_ranks[value] if isinstance(value, str) else value
                 return builder.fill_constant(PATIENTS, units)
             case ops.PatientColumn(name):
-                return self._read_patient_column(name)
+                return self._scanner.read_patient_column(name)
             case ops.Field(name):
                 return self._read_column(scope, name)
             case ops.Count():
@@ -245,11 +303,19 @@ class _Planner:
             case ops.HasCode(negated) if operands[0].value_type.type == "codes":
                 name = operands[0].value_type.name
                 reference = Reference("patient_codes", name, get_code_bounds(node))
-                flags = builder.add_vector("read_planes", domain=PATIENTS, reference=reference)
+                flags = builder.add_vector(
+                    "read_planes", FLAGS, domain=PATIENTS, reference=reference
+                )
                 return builder.test_range(flags, 0, 0) if negated else flags
+            case ops.And() | ops.Or():  # Each result is combined while it is in a cache.
+                extreme = MINIMUM if isinstance(node.operation, ops.And) else MAXIMUM
+                flags_in_order = (self._plan_value(operand, scope) for operand in operands)
+                return reduce(partial(builder.select_extreme, extreme), flags_in_order)
             case ops.If() | ops.Least() | ops.Greatest():
                 scale = node.value_type.scale
                 values = [self._plan_scaled_value(operand, scope, scale) for operand in operands]
+            case ops.InRanges() if _is_existence_test(node):
+                values = [self._test_existence(operands[0].operands[0])]
             case ops.HasCode():
                 values = [self._plan_value(operands[0], scope)]
             case _:
@@ -258,33 +324,36 @@ class _Planner:
 
     def _combine_values(self, node: Node, values: list[Vector]) -> Vector:
         builder = self.builder
-        # Tests whether an odd number of bounds are at most the value.
-        test_bounds: Callable[..., Vector] = partial(builder.add_vector, "test_bounds", values[0])
         match node.operation:
             case ops.Linear(coefficients, constant):
                 return builder.add_terms(list(zip(coefficients, values, strict=True)), constant)
             case ops.Product():
-                return builder.add_vector("multiply_values", *values)
+                return builder.multiply_values(*values)
             case ops.Quotient():
                 dividend, divisor = (operand.value_type for operand in node.operands)
                 factors = (10 ** (ops.QUOTIENT_SCALE + divisor.scale), 10**dividend.scale)
-                return builder.add_vector("divide_values", *values, parameters=factors)
-            case ops.Least() | ops.And():
+                extent = (node.value_type.minimum, node.value_type.maximum, True)
+                return builder.add_vector("divide_values", extent, *values, parameters=factors)
+            case ops.Least():
                 return reduce(partial(builder.select_extreme, MINIMUM), values)
-            case ops.Greatest() | ops.Or():
+            case ops.Greatest():
                 return reduce(partial(builder.select_extreme, MAXIMUM), values)
             case ops.If():
                 return builder.select_values(*values)
             case ops.Year():
-                return builder.add_vector("extract_years", *values)
+                extent = (node.value_type.minimum, node.value_type.maximum, values[0].nullable)
+                return builder.add_vector("extract_years", extent, *values)
             case ops.Equal():
                 is_known = builder.intersect_masks(*map(builder.test_range, values))
                 return builder.select_values(is_known, builder.test_identical(*values))
             case ops.HasCode(negated):
-                reference = Reference("code_ids", bounds=get_code_bounds(node) or (b"", b""))
-                return test_bounds(parameters=(negated, negated), reference=reference)
+                return builder.test_codes(values[0], get_code_bounds(node), negated)
             case ops.InValues(texts, negated, null):
-                ranks = [self._ranks[text] for text in texts if text in self._ranks]
+                ranks = [
+                    self._scanner.text_ranks[text]
+                    for text in texts
+                    if text in self._scanner.text_ranks
+                ]
                 ranges = [(rank, rank) for rank in ranks]
             case ops.InRanges(open_ranges, null):
                 negated, limit = False, ops.MAX_UNITS
@@ -296,6 +365,22 @@ class _Planner:
                 raise AssertionError(f"{node.operation} does not yield a value")
         if len(ranges) == 1 and not negated:
             return builder.test_range(values[0], *ranges[0], null)
-        bounds = [item for low, high in ranges for item in (low, high + 1) if item <= ops.MAX_UNITS]
+        least, greatest = values[0].low, values[0].high
+        bounds = [max(x, least) for low, high in ranges for x in (low, high + 1) if x <= greatest]
         reference = Reference("array", values=tuple(bounds) or (0, 0))
-        return test_bounds(parameters=(negated, null), reference=reference)
+        return builder.add_vector(
+            "test_bounds", FLAGS, values[0], parameters=(negated, null), reference=reference
+        )
+
+
+def _is_existence_test(node: Node) -> bool:
+    """Return whether `node` has one result for all positive counts of uncorrelated events."""
+    assert isinstance(node.operation, ops.InRanges)
+    limits = [(low or 0) <= 1 and (high or 0) <= 0 for low, high in node.operation.ranges]
+    return isinstance(node.operands[0].operation, ops.Count) and not node.fields and all(limits)
+
+
+def _is_first_era(node: Node) -> bool:
+    return isinstance(node.operation, ops.First) and isinstance(
+        node.operands[0].operation, ops.Eras
+    )

@@ -1,156 +1,361 @@
 """Aggregates of a patient's inner events, once for each of that patient's outer events.
 
 With bounds on one date, a window is a range of the sorted inner events. With bounds on both, it is
-a rectangle: the intersection of two ranges, in two orders.
+a rectangle: the intersection of two ranges, in two orders. If no limit ever decreases among the
+outer events, the windows that contain an inner event are a range too, and sums take linear time.
 """
 
 from collections.abc import Sequence
+from functools import reduce
 from typing import NamedTuple
 
 from stickystats.query.events.planning.relations import (
     Columns,
     Relation,
-    SortKey,
-    build_sort_key,
+    get_sum_extent,
     list_order_columns,
 )
-from stickystats.query.events.planning.vectors import MAXIMUM, Extreme, Vector
-from stickystats.query.schema.event_tables import DATE_COLUMNS
-from stickystats.query.schema.model import Column
+from stickystats.query.events.planning.sorting import (
+    SortedValues,
+    SortKey,
+    build_sort_keys,
+    rank_limits,
+)
+from stickystats.query.events.planning.vectors import (
+    INDEXES,
+    MAX_INDEX,
+    MAXIMUM,
+    MINIMUM,
+    NULL,
+    Extent,
+    Extreme,
+    Vector,
+    VectorBuilder,
+)
 
 
 class Interval(NamedTuple):
     """`low <= values <= high`, in which `values` is inner and the limits are outer."""
 
-    column: Column  # Has the inner column's name, and bounds that contain `values`.
     values: Vector
-    low: Vector
-    high: Vector
+    low: Vector | None
+    high: Vector | None
+
+
+class _Ranges(NamedTuple):
+    """An order of the inner events, and each window's range in it. A start can exceed its stop."""
+
+    order: Vector
+    starts: Vector
+    stops: Vector
 
 
 class Window(NamedTuple):
     """Its aggregates are as those of `Relation`, with one result per outer event."""
 
-    outer: Relation
+    outer: Relation  # Sorted by start.
     inner: Relation
-    intervals: list[Interval]  # Equalities, then `start`, then `end`.
+    equalities: list[tuple[Vector, Vector]]  # Inner and outer values.
+    intervals: list[Interval]  # On `start`, `end`, or both in this order.
 
     @property
-    def is_rectangle(self) -> bool:
-        return tuple(item.column.name for item in self.intervals[-2:]) == DATE_COLUMNS
+    def builder(self) -> VectorBuilder:
+        return self.outer.builder
 
     def apply_filter(self, flags: Vector) -> "Window":
         return self._replace(inner=self.inner.apply_filter(flags))
 
     def count_events(self) -> Vector:
-        if self.is_rectangle:
-            return self.sum_values(self.inner.mask)
-        start, stop = self._unpack_ranges(self._find_ranges(self.intervals)[1])
-        return self.inner.builder.add_terms([(1, stop), (-1, start)])
+        return self._add_terms(self.inner.weights)
 
     def sum_values(self, values: Vector) -> Vector:
-        (order, ranges), (other_order, other_ranges) = self._find_rectangles()
-        weights = self.inner.builder.gather_values(values, order)
-        ranks = self._rank_events(order, other_order)
-        return self._run_queries("sum_rectangles", ranges, other_ranges, ranks, weights)
+        return self._add_terms(self.inner.weigh_values(values))
 
-    def find_extreme(self, extreme: Extreme, values: Vector, column: Column) -> Vector:
-        builder = self.inner.builder
-        if not self.is_rectangle:
-            order, ranges = self._find_ranges(self.intervals)
-            values = builder.gather_values(values, order)
-            return self._run_queries("reduce_ranges", ranges, values, parameters=extreme)
-        window = self.apply_filter(builder.test_range(values))
-        indexes = window._search_event(
-            [build_sort_key(builder, values, column)], extreme == MAXIMUM
+    def find_extreme(self, extreme: Extreme, values: Vector) -> Vector:
+        builder = self.builder
+        if self.intervals[1:]:
+            window = self.apply_filter(builder.test_range(values))
+            indexes = window._search_event(build_sort_keys(builder, values), extreme == MAXIMUM)
+            return builder.gather_values(values, indexes, fallback=NULL)
+        ranges = self._find_ranges(self.intervals[0])
+        values = builder.gather_values(self.inner.mask_values(values), ranges.order)
+        extent = (values.low, values.high, True)
+        return self._run_queries(
+            "reduce_ranges", extent, [ranges], values, parameters=(extreme.flip,)
         )
-        return builder.gather_values(values, indexes)
 
-    def count_distinct(self, values: Vector, column: Column) -> Vector:
-        builder, inner = self.inner.builder, self.inner
-        if self.is_rectangle:
-            return self._search_rectangles(*inner.group_values(values, column))
-        # Count the events of the range whose value does not occur again before its stop.
-        order, ranges = self._find_ranges(self.intervals)
-        events = inner.reorder_events(order)
-        value_order, is_last = events.group_values(builder.gather_values(values, order), column)
-        successors = builder.gather_values(value_order, builder.fill_indexes(order.domain, 1))
-        stops = self._unpack_ranges(events.broadcast_values(inner.find_segments()))[1]
-        positions = builder.add_vector("invert_order", value_order)
-        ranks = builder.gather_values(builder.select_values(is_last, stops, successors), positions)
-        weights = builder.fill_constant(order.domain, 1)
-        repeat_counts = self._run_queries("sum_rectangles", ranges, ranges, ranks, weights)
-        return builder.add_terms([(1, self.count_events()), (-1, repeat_counts)])
+    def count_distinct(self, values: Vector) -> Vector:
+        builder, inner = self.builder, self.inner.remove_repeats()
+        window, extent = self._replace(inner=inner), get_sum_extent(inner.weights)
+        if self._has_ascending_limits():
+            return window._count_covering_values(inner.mask_values(values), extent)
+        if not self.intervals[1:] or len(self._list_limits()) == 2:
+            window = window.apply_filter(builder.test_range(self.intervals[-1].values))
+            return window._count_best_events(values, extent)
+        order = inner.find_order(build_sort_keys(builder, values))
+        return window._search_rectangle(order, _mark_last_values(inner, [values], order), extent)
 
     def find_event(self, columns: Columns, is_last: bool, name: str) -> Vector:
         """Return the index of an event that has the column `name` of the first or last, or null."""
-        builder, names = self.inner.builder, list_order_columns(columns)
+        builder, inner, names = self.builder, self.inner, list_order_columns(columns)
         names = names[: names.index(name) + 1 if name in names else 1]
-        types = {self.inner.read_column(other): columns[other] for other in names}
-        keys = [build_sort_key(builder, *item, has_nulls_last=True) for item in types.items()]
-        if (last_name := self.intervals[-1].column.name) == "end":
-            return self._search_event(keys, is_last)
-        order, ranges = self._find_ranges(self.intervals, keys[last_name == "start" :])
-        start, stop = self._unpack_ranges(ranges)
-        is_found = builder.test_range(builder.add_terms([(1, stop), (-1, start)]), 1)
-        positions = builder.add_terms([(1, stop)], -1) if is_last else start
-        return builder.gather_values(order, builder.select_values(is_found, positions))
+        start, *others = dict.fromkeys(map(inner.read_column, names))
+        tie_keys = [key for item in others for key in build_sort_keys(builder, item, True)]
+        first, last = self.intervals[0], self.intervals[-1]
+        if last.values is start:
+            ranges = self._find_ranges(first._replace(values=inner.mask_values(start)), tie_keys)
+        elif first is not last and not (is_last or self.equalities or first.low or last.high):
+            ranges = self._find_ranges(first, tie_keys)
+            ranges = ranges._replace(starts=self._find_first_reaching(ranges.order, last))
+        else:
+            return self._search_event([*build_sort_keys(builder, start), *tie_keys], is_last)
+        lengths = builder.subtract_values(
+            ranges.stops, ranges.starts, (-MAX_INDEX, MAX_INDEX, False)
+        )
+        is_found = builder.intersect_masks(builder.test_range(lengths, 1), self._test_limits())
+        positions = ranges.stops if is_last else ranges.starts
+        return builder.select_values(
+            is_found, builder.gather_values(ranges.order, positions, -is_last, 0)
+        )
 
-    def _find_ranges(
-        self, intervals: list[Interval], tie_keys: Sequence[SortKey] = ()
-    ) -> tuple[Vector, Vector]:
-        """Return an order of the inner events, and each window's range in it."""
-        builder, first = self.inner.builder, intervals[0]
-        # No interval contains null, so no range contains a masked event.
-        first = first._replace(values=builder.select_values(self.inner.mask, first.values))
-        intervals = [first, *intervals[1:]]
-        keys = [build_sort_key(builder, item.values, item.column) for item in intervals]
-        order = self.inner.sort_events([*keys, *tie_keys])
-        ranges = segments = self.outer.broadcast_values(self.inner.find_segments())
-        for _, values, low, high in intervals:
-            values = builder.gather_values(values, order)
-            ranges = builder.add_vector("narrow_ranges", segments, ranges, low, high, values)
-        return order, ranges
+    def _find_first_reaching(self, order: Vector, interval: Interval) -> Vector:
+        """Return the position in `order` of the first event whose value is at least `low`."""
+        builder, events = self.builder, self.inner.reorder_events(order)
+        values = events.mask_values(builder.gather_values(interval.values, order))
+        maxima = builder.add_vector("find_group_maxima", values.extent, events.patients, values)
+        assert interval.low is not None
+        sequence = SortedValues(events.patients, [], maxima)
+        return rank_limits(builder, sequence, self.outer.patients, [], interval.low, False)
 
-    def _find_rectangles(self) -> list[tuple[Vector, Vector]]:
-        if self.is_rectangle:
-            return [self._find_ranges(self.intervals[:-1]), self._find_ranges(self.intervals[-1:])]
-        return [self._find_ranges(self.intervals)] * 2
+    def _list_limits(self) -> list[Vector]:
+        return [limit for _, low, high in self.intervals for limit in (low, high) if limit]
 
-    def _unpack_ranges(self, ranges: Vector) -> list[Vector]:
-        return [self.inner.builder.extract_bits(ranges, shift, 2**32 - 1) for shift in (0, 32)]
+    def _has_ascending_limits(self) -> bool:
+        return all(limit.is_ascending for limit in self._list_limits())
+
+    def _test_limits(self) -> Vector:
+        """A window with a null limit is empty."""
+        limits = self._list_limits() + [outer for _, outer in self.equalities]
+        return reduce(self.builder.intersect_masks, map(self.builder.test_range, limits))
+
+    def _find_ranges(self, interval: Interval, tie_keys: Sequence[SortKey] = ()) -> _Ranges:
+        """A range is undefined unless `_test_limits` holds."""
+        builder, inner, outer = self.builder, self.inner, self.outer
+        vectors = [*[values for values, _ in self.equalities], interval.values]
+        keys = [key for values in vectors for key in build_sort_keys(builder, values)]
+        order = inner.find_order([*keys, *tie_keys])
+        patients, *groups, values = (
+            builder.gather_values(item, order) for item in (inner.patients, *vectors)
+        )
+        sequence, outer_groups = (
+            SortedValues(patients, groups, values),
+            [x for _, x in self.equalities],
+        )
+        low = interval.low or builder.fill_constant(outer.patients.domain, values.low)
+        high = interval.high or builder.fill_constant(outer.patients.domain, values.high)
+        return _Ranges(
+            order,
+            rank_limits(builder, sequence, outer.patients, outer_groups, low, False),
+            rank_limits(builder, sequence, outer.patients, outer_groups, high, True),
+        )
+
+    def _find_rectangle(self) -> list[_Ranges]:
+        return list(map(self._find_ranges, self.intervals))
+
+    def _get_stops(self, ranges: _Ranges) -> Vector:
+        """Return stops that equal the starts where a window is empty."""
+        stops = self.builder.select_values(self._test_limits(), ranges.stops, 0)
+        return self.builder.select_extreme(MAXIMUM, ranges.starts, stops)
+
+    def _add_terms(self, terms: Vector) -> Vector:
+        builder, extent, rectangle = self.builder, get_sum_extent(terms), self._find_rectangle()
+        order, starts, _ = rectangle[0]
+        terms = builder.gather_values(terms, order)
+        if rectangle[1:] and self._has_ascending_limits():
+            return self._sum_covering_terms(*self._find_covering_windows(rectangle), terms, extent)
+        if rectangle[1:]:
+            ranks = self._rank_events(order, rectangle[1].order)
+            return self._run_queries("sum_rectangles", extent, rectangle, ranks, terms)
+        limits = [self._get_stops(rectangle[0]), starts]
+        if terms.constant != 1:
+            totals = builder.accumulate_sums(terms)
+            limits = [builder.gather_values(totals, limit, -1, fallback=0) for limit in limits]
+        return builder.subtract_values(limits[0], limits[1], extent)
+
+    def _find_outer_order(self) -> Vector:
+        """In this order of the outer events, ascending limits give ascending ranges."""
+        builder = self.builder
+        keys = [key for _, values in self.equalities for key in build_sort_keys(builder, values)]
+        return self.outer.find_order(keys)
+
+    def _find_covering_windows(self, rectangle: list[_Ranges]) -> tuple[Vector, Vector]:
+        """Return, per inner event in the first order, the start and stop of its windows."""
+        builder, outer_order = self.builder, self._find_outer_order()
+        successors = builder.add_vector(
+            "fill_sequence", INDEXES, parameters=(1, 1), domain=self.inner.patients.domain
+        )
+
+        def count_limits(limits: Vector, order: Vector) -> Vector:
+            """Count those that are at most each event's position in `order`."""
+            limits = builder.select_values(self._test_limits(), limits, 0)
+            limits = builder.accumulate_maxima(builder.gather_values(limits, outer_order))
+            counts = builder.add_vector("rank_keys", INDEXES, successors, limits)
+            if order is rectangle[0].order:
+                return counts
+            return builder.gather_values(counts, self._rank_events(rectangle[0].order, order))
+
+        starts = [count_limits(ranges.stops, ranges.order) for ranges in rectangle]
+        stops = [count_limits(ranges.starts, ranges.order) for ranges in rectangle]
+        return (
+            builder.select_extreme(MAXIMUM, starts[0], starts[-1]),
+            builder.select_extreme(MINIMUM, stops[0], stops[-1]),
+        )
+
+    def _sum_covering_terms(
+        self, starts: Vector, stops: Vector, terms: Vector, extent: Extent
+    ) -> Vector:
+        """Add each term to the windows from its start to its stop, in `_find_outer_order`."""
+        builder, domain = self.builder, self.outer.patients.domain
+        additions, removals = (
+            builder.add_vector("reduce_sum", INDEXES, indexes, terms, domain=domain)
+            for indexes in (starts, builder.select_extreme(MAXIMUM, starts, stops))
+        )
+        sums = builder.accumulate_sums(builder.subtract_values(additions, removals, INDEXES))
+        sums = builder.scatter_values(sums, self._find_outer_order(), domain)
+        zeros = builder.fill_constant(domain, 0)
+        return builder.add_vector("select_values", extent, self._test_limits(), sums, zeros)
+
+    def _count_covering_values(self, values: Vector, extent: Extent) -> Vector:
+        """Each value counts in the union of its events' windows."""
+        builder, rectangle = self.builder, self._find_rectangle()
+        events = self.inner.reorder_events(rectangle[0].order)
+        starts, stops = self._find_covering_windows(rectangle)
+        values = builder.gather_values(values, rectangle[0].order)
+        keys = build_sort_keys(builder, values)
+        if rectangle[1:]:  # Otherwise the starts ascend already.
+            keys.append(SortKey(starts, 0, MAX_INDEX))
+        order = events.find_order(keys)
+        indexes, is_last = (
+            builder.fill_indexes(order.domain),
+            _mark_last_values(events, [values], order),
+        )
+        starts, stops, values = (
+            builder.gather_values(item, order) for item in (starts, stops, values)
+        )
+        maxima = _find_group_maxima(builder, is_last, stops)
+        maxima = builder.select_values(builder.test_range(is_last, 0, 0), maxima, 0)
+        starts = builder.select_extreme(
+            MAXIMUM, starts, builder.gather_values(maxima, indexes, -1, 0)
+        )
+        return self._sum_covering_terms(starts, stops, builder.test_range(values), extent)
+
+    def _count_best_events(self, values: Vector, extent: Extent) -> Vector:
+        """Count distinct values with one interval, or with one limit on each of two.
+
+        Among a value's events from the open side of the first interval up to its limit, the best
+        one for the last limit decides. So each event adds the best so far, and removes the former.
+        """
+        builder, rectangle = self.builder, self._find_rectangle()
+        first_order, domain = rectangle[0].order, self.inner.patients.domain
+        events, indexes = self.inner.reorder_events(first_order), builder.fill_indexes(domain)
+        groups = [
+            builder.gather_values(item, first_order)
+            for item in (values, *[inner for inner, _ in self.equalities])
+        ]
+        keys, ranks, sign = build_sort_keys(builder, groups[0]), indexes, 1
+        if rectangle[1:]:
+            ranks, sign = (
+                self._rank_events(first_order, rectangle[1].order),
+                1 if self.intervals[1].low else -1,
+            )
+            if self.intervals[0].low:
+                keys.append(SortKey(builder.add_terms([(-1, indexes)]), -MAX_INDEX, 0))
+        order = events.find_order(keys)
+        is_last = _mark_last_values(events, groups, order)
+        scores = builder.gather_values(
+            events.mask_values(builder.add_terms([(sign, ranks)])), order
+        )
+        best = builder.add_terms([(sign, _find_group_maxima(builder, is_last, scores))])
+        former = builder.select_values(builder.test_range(is_last, 0, 0), best)
+
+        def count_ranks(ranks: Vector) -> Vector:
+            ranks = builder.scatter_values(ranks, order, domain)
+            weights = builder.intersect_masks(events.weights, builder.test_range(ranks))
+            return self._run_queries(
+                "sum_rectangles", extent, [rectangle[0], rectangle[-1]], ranks, weights
+            )
+
+        return builder.subtract_values(
+            count_ranks(best) if rectangle[1:] else self.count_events(),
+            count_ranks(builder.gather_values(former, indexes, -1, fallback=NULL)),
+            extent,
+        )
 
     def _rank_events(self, order: Vector, other_order: Vector) -> Vector:
         """Return, in `order`, each event's position in `other_order`."""
-        builder = self.inner.builder
-        return builder.gather_values(builder.add_vector("invert_order", other_order), order)
+        builder, domain = self.builder, order.domain
+        positions = builder.scatter_values(builder.fill_indexes(domain), other_order, domain)
+        return builder.gather_values(positions, order)
 
     def _search_event(self, keys: list[SortKey], is_last: bool) -> Vector:
         """Return the index of each window's first or last event by `keys`, or null."""
-        builder, order = self.inner.builder, self.inner.sort_events(keys)
-        if is_last:  # Reverse each patient's segment.
-            segments = self.inner.reorder_events(order).broadcast_values(self.inner.find_segments())
-            start, stop = self._unpack_ranges(segments)
-            terms = [(1, start), (1, stop), (-1, builder.fill_indexes(order.domain))]
-            order = builder.gather_values(order, builder.add_terms(terms, -1))
-        return builder.gather_values(order, self._search_rectangles(order))
+        builder = self.builder
+        if is_last:  # Only a key's least value can be null.
+            keys = [
+                SortKey(builder.add_terms([(-1, builder.replace_nulls(values, low))]), -high, -low)
+                for values, low, high in keys
+            ]
+        order = self.inner.find_order(keys)
+        positions = self._search_rectangle(order, None, (0, MAX_INDEX, True))
+        return builder.gather_values(order, positions, fallback=NULL)
 
-    def _search_rectangles(self, order: Vector, is_last: Vector | None = None) -> Vector:
+    def _search_rectangle(self, order: Vector, is_last: Vector | None, extent: Extent) -> Vector:
         """Return the first match's position in `order`, or with `is_last` the matching groups."""
-        rectangles = self._find_rectangles()
+        first, last = self.intervals[0], self.intervals[-1]
+        # No interval contains null, so no range contains an absent event.
+        rectangle = [
+            self._find_ranges(first._replace(values=self.inner.mask_values(first.values))),
+            self._find_ranges(last),
+        ]
         return self._run_queries(
             "search_rectangles",
-            *[ranges for _, ranges in rectangles],
-            *[self._rank_events(order, other_order) for other_order, _ in rectangles],
-            is_last or self.inner.builder.fill_constant(order.domain, 1),
+            extent,
+            rectangle,
+            *[self._rank_events(order, ranges.order) for ranges in rectangle],
+            is_last or self.builder.fill_constant(order.domain, 1),
             parameters=(is_last is not None,),
         )
 
     def _run_queries(
-        self, kernel: str, *operands: Vector, parameters: tuple[int, ...] = ()
+        self,
+        kernel: str,
+        extent: Extent,
+        rectangle: list[_Ranges],
+        *operands: Vector,
+        parameters: tuple[int, ...] = (),
     ) -> Vector:
-        outer = self.outer
-        groups = (self.inner.find_segments(), outer.find_segments(), outer.sort_events(()))
-        return outer.builder.add_vector(
-            kernel, *groups, *operands, parameters=parameters, domain=outer.patients.domain
+        builder = self.builder
+        patients = (
+            self.outer.patients,
+            builder.gather_values(self.inner.patients, rectangle[0].order),
         )
+        limits = [item for ranges in rectangle for item in (ranges.starts, self._get_stops(ranges))]
+        return builder.add_vector(
+            kernel, extent, *patients, *limits, *operands, parameters=parameters
+        )
+
+
+def _mark_last_values(events: Relation, columns: list[Vector], order: Vector) -> Vector:
+    """Return, in `order`, whether the next event has another patient, or differs in `columns`."""
+    builder, indexes = events.builder, events.builder.fill_indexes(order.domain)
+    is_repeated = [
+        builder.test_identical(vector, builder.gather_values(vector, indexes, 1, fallback=NULL))
+        for vector in (builder.gather_values(item, order) for item in (*columns, events.patients))
+    ]
+    return builder.test_range(reduce(builder.intersect_masks, is_repeated), 0, 0)
+
+
+def _find_group_maxima(builder: VectorBuilder, is_last: Vector, values: Vector) -> Vector:
+    """Return the greatest value so far in each group of neighbours."""
+    groups = builder.subtract_values(builder.accumulate_sums(is_last), is_last, INDEXES)
+    return builder.add_vector("find_group_maxima", values.extent, groups, values)

@@ -1,16 +1,11 @@
-/* The Python module: parses a program, and runs it on batches of patients without the GIL. */
+/* The Python module: parses a program, and runs it without the GIL. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <setjmp.h>
 
 #include "machine.h"
 
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/asan_interface.h>
-#else
-#define ASAN_POISON_MEMORY_REGION(address, size_bytes) ((void)0)
-#define ASAN_UNPOISON_MEMORY_REGION(address, size_bytes) ((void)0)
-#endif
+#define ARENA_NAME "stickystats.store.events.arena"
 
 typedef struct {
     size_t length;
@@ -18,47 +13,29 @@ typedef struct {
 } Integers;
 
 typedef struct {
-    const EventKernel *kernel;
-    Integers registers, parameters;
-    void *buffer;
-    size_t buffer_size_bytes;
-} Step;
-
-/* Domain 0 is the patients. The scans follow, and then concatenations of earlier domains. */
-typedef struct {
-    Call call;
-    size_t patient_count, block_count, max_batch_bytes;
-    size_t scan_count, concatenation_count, step_count;
-    Scan *scans;
-    Integers *concatenations, register_domains;
-    Step *steps;
-    size_t *domain_lengths;
-    int64_t **vectors;
-    char *arena;
-    size_t arena_size_bytes;
-    bool is_out_of_memory;
+    Machine machine;
     void **allocations; /* A linked list. */
     jmp_buf on_error;
-} Machine;
+} Parser;
 
-#define REQUIRE(condition) ((condition) ? (void)0 : reject_program(machine, #condition))
-#define ALLOCATE(type, count) ((type *)allocate_zeros(machine, sizeof(type) * (count)))
+#define REQUIRE(condition) ((condition) ? (void)0 : reject_program(parser, #condition))
+#define ALLOCATE(type, count) ((type *)allocate_zeros(parser, sizeof(type) * (count)))
 
-static _Noreturn void reject_program(Machine *machine, const char *condition) {
+static _Noreturn void reject_program(Parser *parser, const char *condition) {
     if (!PyErr_Occurred())
         PyErr_Format(PyExc_ValueError, "invalid event program: expected %s", condition);
-    longjmp(machine->on_error, 1);
+    longjmp(parser->on_error, 1);
 }
 
-static void *allocate_zeros(Machine *machine, size_t size_bytes) {
+static void *allocate_zeros(Parser *parser, size_t size_bytes) {
     void **allocation = calloc(1, sizeof(void *) + size_bytes);
     REQUIRE(allocation || PyErr_NoMemory());
-    *allocation = machine->allocations;
-    return (machine->allocations = allocation) + 1;
+    *allocation = parser->allocations;
+    return (parser->allocations = allocation) + 1;
 }
 
 /* The caller keeps `object` alive, and does not resize it. */
-static void *parse_buffer(Machine *machine, PyObject *object, int flags, size_t *size_bytes) {
+static void *parse_buffer(Parser *parser, PyObject *object, int flags, size_t *size_bytes) {
     Py_buffer view;
     REQUIRE(PyObject_GetBuffer(object, &view, flags) == 0);
     void *data = view.buf;
@@ -68,10 +45,10 @@ static void *parse_buffer(Machine *machine, PyObject *object, int flags, size_t 
     return data;
 }
 
-static Integers parse_integers(Machine *machine, PyObject *tuple, uint64_t maximum) {
+static Integers parse_integers(Parser *parser, PyObject *tuple, uint64_t maximum) {
     REQUIRE(PyTuple_Check(tuple));
     size_t length = (size_t)PyTuple_GET_SIZE(tuple);
-    int64_t *items = ALLOCATE(int64_t, MAX(length, MAX_PARAMETERS));
+    int64_t *items = ALLOCATE(int64_t, length);
     for (size_t index = 0; index < length; index++) {
         items[index] = PyLong_AsLongLong(PyTuple_GET_ITEM(tuple, index));
         REQUIRE(!PyErr_Occurred() && (uint64_t)items[index] <= maximum);
@@ -79,243 +56,220 @@ static Integers parse_integers(Machine *machine, PyObject *tuple, uint64_t maxim
     return (Integers){length, items};
 }
 
-static Scan parse_scan(Machine *machine, PyObject *fields) {
-    PyObject *runs, *offsets;
-    unsigned char column_count;
-    REQUIRE(PyArg_Parse(fields, "(OOb)", &runs, &offsets, &column_count));
-    size_t size_bytes, block_count = machine->block_count, max_run_count = 0;
-    Scan scan = {.column_count = column_count};
-    scan.column_offsets = parse_buffer(machine, offsets, PyBUF_SIMPLE, &size_bytes);
-    REQUIRE(column_count > 0 && size_bytes == 8 * block_count * column_count);
-    const uint64_t *starts = parse_buffer(machine, runs, PyBUF_SIMPLE, &size_bytes);
-    REQUIRE(size_bytes >= 8 * (block_count + 1));
-    REQUIRE(starts[block_count] <= (size_bytes - 8 * (block_count + 1)) / sizeof(Run));
-    for (size_t block = 0; block < block_count; block++) {
-        REQUIRE(starts[block] <= starts[block + 1]);
-        max_run_count = MAX(max_run_count, starts[block + 1] - starts[block]);
+static Search parse_search(Parser *parser, PyObject *fields, const uint64_t *text_offsets) {
+    PyObject *keys;
+    unsigned long long shift;
+    REQUIRE(PyArg_Parse(fields, "(O!K)", &PyTuple_Type, &keys, &shift));
+    size_t key_count = (size_t)PyTuple_GET_SIZE(keys), word_count = 0;
+    Lookup lookup = {.code_count = parser->machine.code_count,
+                     .text_offsets = text_offsets,
+                     .key_count = key_count,
+                     .keys = ALLOCATE(Key, key_count),
+                     .ids = ALLOCATE(uint32_t, key_count)};
+    FOR_EACH(index, key_count) {
+        REQUIRE(PyBytes_Check(PyTuple_GET_ITEM(keys, index)));
+        word_count += (size_t)PyBytes_GET_SIZE(PyTuple_GET_ITEM(keys, index)) / 8 + 1;
     }
-    scan.block_starts = starts;
-    scan.runs = (const Run *)(starts + block_count + 1);
-    scan.batch_runs = ALLOCATE(Run, max_run_count);
+    uint64_t *words = ALLOCATE(uint64_t, word_count);
+    FOR_EACH(index, key_count) {
+        PyObject *key = PyTuple_GET_ITEM(keys, index);
+        size_t size_bytes = (size_t)PyBytes_GET_SIZE(key);
+        lookup.keys[index] = create_key(words, PyBytes_AS_STRING(key), size_bytes);
+        words += (size_bytes + 7) / 8;
+    }
+    return (Search){lookup, shift, ALLOCATE(uint64_t, key_count)};
+}
+
+static void parse_dictionary(Parser *parser, PyObject *fields) {
+    Machine *machine = &parser->machine;
+    PyObject *offsets, *searches;
+    REQUIRE(PyArg_Parse(fields, "(OO!)", &offsets, &PyList_Type, &searches));
+    size_t size_bytes;
+    const uint64_t *text_offsets = parse_buffer(parser, offsets, PyBUF_SIMPLE, &size_bytes);
+    REQUIRE((machine->code_count = size_bytes / 8 - 2) <= INT32_MAX);
+    machine->searches = ALLOCATE(Search, machine->search_count = PyList_GET_SIZE(searches));
+    FOR_EACH(index, machine->search_count)
+        machine->searches[index] =
+            parse_search(parser, PyList_GET_ITEM(searches, index), text_offsets);
+}
+
+static const Search *get_search(Parser *parser, PyObject *number) {
+    size_t index = PyLong_AsSize_t(number);
+    REQUIRE(index < parser->machine.search_count);
+    return parser->machine.searches + index;
+}
+
+static Scan parse_scan(Parser *parser, PyObject *fields) {
+    PyObject *search, *code_starts, *runs, *offsets;
+    unsigned char index_number, column_count;
+    REQUIRE(PyArg_Parse(fields, "(OOOObb)", &search, &code_starts, &runs, &offsets, &index_number,
+                        &column_count));
+    size_t size_bytes, block_count = parser->machine.block_count;
+    Scan scan = {.index_number = index_number, .column_count = column_count};
+    if (search != Py_None) scan.search = &get_search(parser, search)->lookup;
+    scan.column_offsets = parse_buffer(parser, offsets, PyBUF_SIMPLE, &size_bytes);
+    REQUIRE(index_number < column_count && size_bytes == 8 * block_count * column_count);
+    scan.code_starts = parse_buffer(parser, code_starts, PyBUF_SIMPLE, &size_bytes);
+    REQUIRE(size_bytes == 8 * (parser->machine.code_count + 2));
+    REQUIRE(scan.runs = parse_buffer(parser, runs, PyBUF_SIMPLE, &size_bytes));
+    scan.run_count = MIN(size_bytes / sizeof(Run), UINT32_MAX);
+    scan.block_starts = ALLOCATE(uint32_t, block_count + 1);
     return scan;
 }
 
-static Step parse_step(Machine *machine, PyObject *fields) {
-    const char *name;
-    PyObject *registers, *parameters, *buffer;
-    REQUIRE(PyArg_Parse(fields, "(sOOO)", &name, &registers, &parameters, &buffer));
-    Step step = {.kernel = event_kernels};
-    while (step.kernel->name && strcmp(step.kernel->name, name)) step.kernel++;
-    REQUIRE(step.kernel->name && machine->register_domains.length > 0);
-    step.registers = parse_integers(machine, registers, machine->register_domains.length - 1);
-    step.parameters = parse_integers(machine, parameters, UINT64_MAX);
-    int flags = strcmp(name, "write_planes") ? PyBUF_SIMPLE : PyBUF_WRITABLE;
-    if (buffer != Py_None) step.buffer = parse_buffer(machine, buffer, flags, &step.buffer_size_bytes);
-    const char *signature = step.kernel->signature;
-    const int64_t *numbers = step.registers.items, *domains = machine->register_domains.items;
-    REQUIRE(step.registers.length - 1 < MAX_OPERANDS);
-    REQUIRE(!signature || strlen(signature) == step.registers.length);
-    for (size_t index = 0; index < step.registers.length; index++) {
-        REQUIRE(index == 0 || numbers[index] != numbers[0]);
-        if (!signature) continue;
-        int64_t domain = domains[numbers[index]];
-        REQUIRE(domain == domains[numbers[strchr(signature, signature[index]) - signature]]);
-        REQUIRE(signature[index] != 'p' || domain == 0);
-        REQUIRE(signature[index] != 's' || (size_t)domain - 1 < machine->scan_count);
+static Domain parse_domain(Parser *parser, PyObject *fields, size_t index) {
+    PyObject *scan, *parts;
+    Py_ssize_t max_count;
+    REQUIRE(PyArg_Parse(fields, "(OOn)", &scan, &parts, &max_count) &&
+            (size_t)max_count < MAX_LENGTH);
+    Integers numbers = parse_integers(parser, parts, index - 1);
+    Domain domain = {
+        .parts = numbers.items, .part_count = numbers.length, .max_count = (size_t)max_count};
+    if (scan != Py_None) domain.scan = parse_scan(parser, scan);
+    return domain;
+}
+
+static void check_signature(Parser *parser, const Step *step, const char *signature) {
+    REQUIRE(strlen(signature) == step->operand_count + 1);
+    FOR_EACH(index, step->operand_count) {
+        size_t first = (size_t)(strchr(signature, signature[index + 1]) - signature);
+        REQUIRE(step->operands[index]->domain ==
+                (first ? step->operands[first - 1] : step)->domain);
     }
+}
+
+static Step parse_step(Parser *parser, PyObject *fields, size_t step_index) {
+    Machine *machine = &parser->machine;
+    const char *name;
+    Py_ssize_t domain;
+    PyObject *operand_tuple, *parameter_tuple, *buffer;
+    REQUIRE(
+        PyArg_Parse(fields, "(snOOO)", &name, &domain, &operand_tuple, &parameter_tuple, &buffer));
+    Step step = {.kernel = machine->kernel_set->kernels, .domain = (size_t)domain};
+    while (step.kernel->name && strcmp(step.kernel->name, name)) step.kernel++;
+    REQUIRE(step.kernel->name && step.domain < machine->domain_count);
+    Integers operands = parse_integers(parser, operand_tuple, step_index - 1);
+    Integers parameters = parse_integers(parser, parameter_tuple, UINT64_MAX);
+    REQUIRE(parameters.length <= MAX_PARAMETERS && (step_index > 0 || operands.length == 0));
+    memcpy(step.parameters, parameters.items, parameters.length * sizeof(int64_t));
+    step.operands = ALLOCATE(Step *, step.operand_count = operands.length);
+    FOR_EACH(index, operands.length) step.operands[index] = machine->steps + operands.items[index];
+    if (step.kernel->signature) check_signature(parser, &step, step.kernel->signature);
+    int flags = strcmp(name, "write_planes") ? PyBUF_SIMPLE : PyBUF_WRITABLE;
+    if (PyLong_Check(buffer)) {
+        const Search *search = get_search(parser, buffer);
+        step.buffer = search->values;
+        step.buffer_size_bytes = search->lookup.key_count * machine->value_bytes;
+    } else if (buffer != Py_None) {
+        step.buffer = parse_buffer(parser, buffer, flags, &step.buffer_size_bytes);
+    }
+    machine->domains[domain].scan.reads_codes |= !strcmp(name, "read_codes");
     return step;
 }
 
-static bool parse_machine(Machine *machine, PyObject *scans, PyObject *concatenations,
-                          PyObject *register_domains, PyObject *steps) {
-    if (setjmp(machine->on_error)) return false;
-    machine->scans = ALLOCATE(Scan, machine->scan_count = (size_t)PyList_GET_SIZE(scans));
-    for (size_t index = 0; index < machine->scan_count; index++)
-        machine->scans[index] = parse_scan(machine, PyList_GET_ITEM(scans, index));
-    size_t count = machine->concatenation_count = (size_t)PyList_GET_SIZE(concatenations);
-    machine->concatenations = ALLOCATE(Integers, count);
-    for (size_t index = 0; index < count; index++)
-        machine->concatenations[index] = parse_integers(
-            machine, PyList_GET_ITEM(concatenations, index), machine->scan_count + index);
-    machine->register_domains = parse_integers(machine, register_domains, machine->scan_count + count);
-    machine->domain_lengths = ALLOCATE(size_t, 1 + machine->scan_count + count);
-    machine->vectors = ALLOCATE(int64_t *, machine->register_domains.length);
-    machine->steps = ALLOCATE(Step, machine->step_count = (size_t)PyList_GET_SIZE(steps));
-    for (size_t index = 0; index < machine->step_count; index++)
-        machine->steps[index] = parse_step(machine, PyList_GET_ITEM(steps, index));
+static bool has_avx2(void) {
+#ifdef __x86_64__
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
+           __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("popcnt");
+#else
+    return false;
+#endif
+}
+
+static const KernelSet *find_kernels(const char *instruction_set, size_t value_bytes) {
+    if (value_bytes != 4 && value_bytes != 8) return NULL;
+#ifdef __x86_64__
+    if (!strcmp(instruction_set, "avx2") && has_avx2())
+        return value_bytes == 4 ? &kernels_avx2_32 : &kernels_avx2_64;
+#endif
+    if (strcmp(instruction_set, "baseline")) return NULL;
+    return value_bytes == 4 ? &kernels_baseline_32 : &kernels_baseline_64;
+}
+
+static bool parse_program(Parser *parser, PyObject *dictionary, PyObject *domains,
+                          PyObject *steps) {
+    if (setjmp(parser->on_error)) return false;
+    Machine *machine = &parser->machine;
+    REQUIRE(machine->kernel_set);
+    parse_dictionary(parser, dictionary);
+    machine->domains =
+        ALLOCATE(Domain, machine->domain_count = 1 + (size_t)PyList_GET_SIZE(domains));
+    for (size_t index = 1; index < machine->domain_count; index++)
+        machine->domains[index] = parse_domain(parser, PyList_GET_ITEM(domains, index - 1), index);
+    size_t step_count = machine->step_count = (size_t)PyList_GET_SIZE(steps);
+    machine->steps = ALLOCATE(Step, step_count);
+    FOR_EACH(index, step_count)
+        machine->steps[index] = parse_step(parser, PyList_GET_ITEM(steps, index), index);
+    machine->schedule = ALLOCATE(Step *, step_count);
+    machine->stages = ALLOCATE(Stage, step_count);
+    machine->slots = ALLOCATE(Slot, step_count);
+    schedule_steps(machine, ALLOCATE(size_t, step_count));
     return true;
 }
 
-static size_t get_register_length(const Machine *machine, size_t number) {
-    return machine->domain_lengths[machine->register_domains.items[number]];
+static void destroy_arena(PyObject *capsule) {
+    Arena *arena = PyCapsule_GetPointer(capsule, ARENA_NAME);
+    release_arena(arena);
+    free(arena);
 }
 
-/* The extra cache line keeps vectors of equal length from sharing cache sets. */
-static size_t get_padded_size(size_t length) { return (length / 8 + 2) * LINE_BYTES; }
-
-static bool measure_domains(Machine *machine, size_t stop_patient) {
-    size_t *length = machine->domain_lengths;
-    *length++ = stop_patient - machine->call.first_patient;
-    for (size_t index = 0; index < machine->scan_count + machine->concatenation_count; index++) {
-        *length = 0;
-        if (index >= machine->scan_count) {
-            Integers parts = machine->concatenations[index - machine->scan_count];
-            for (size_t part = 0; part < parts.length; part++)
-                *length += machine->domain_lengths[parts.items[part]];
-        } else if (!select_batch(&machine->call, machine->scans + index, stop_patient, length)) {
-            return false;
-        }
-        if (*length++ >> 40) return false;
-    }
-    return true;
+static PyObject *create_arena(PyObject *module, PyObject *unused) {
+    (void)module, (void)unused;
+    Arena *arena = calloc(1, sizeof *arena);
+    PyObject *capsule = arena ? PyCapsule_New(arena, ARENA_NAME, destroy_arena) : PyErr_NoMemory();
+    if (!capsule) free(arena);
+    return capsule;
 }
 
-static size_t measure_scratch(const Machine *machine) {
-    size_t max_length = 0;
-    for (const Step *step = machine->steps; step < machine->steps + machine->step_count; step++) {
-        size_t length = BASE_SCRATCH_LENGTH;
-        for (size_t index = 0; step->kernel->needs_scratch && index < step->registers.length; index++)
-            length += 3 * get_register_length(machine, step->registers.items[index]);
-        max_length = MAX(max_length, length);
-    }
-    return max_length;
-}
-
-static bool place_vectors(Machine *machine, size_t size_bytes, size_t scratch_length) {
-    if (size_bytes > machine->arena_size_bytes) {
-        /* Untouched pages cost nothing, whereas each new arena's pages would fault again. */
-        free(machine->arena);
-        machine->arena_size_bytes = MAX(size_bytes, get_padded_size(machine->max_batch_bytes / 8));
-        /* Below this size, every index fits 32 bits. */
-        machine->arena = size_bytes >> 35 ? NULL : aligned_alloc(LINE_BYTES, machine->arena_size_bytes);
-        if ((machine->is_out_of_memory = !machine->arena)) return false;
-    }
-    char *cursor = machine->arena;
-    ASAN_POISON_MEMORY_REGION(cursor, size_bytes);
-    for (size_t index = 0; index < machine->register_domains.length; index++) {
-        machine->vectors[index] = (int64_t *)cursor;
-        ASAN_UNPOISON_MEMORY_REGION(cursor, 8 * get_register_length(machine, index));
-        cursor += get_padded_size(get_register_length(machine, index));
-    }
-    machine->call.scratch = cursor;
-    ASAN_UNPOISON_MEMORY_REGION(cursor, 8 * scratch_length);
-    (void)scratch_length;
-    return true;
-}
-
-/* Halves the range of patients until its vectors fit max_batch_bytes. */
-static bool run_batch(Machine *machine, size_t first_patient, size_t stop_patient) {
-    Call *call = &machine->call;
-    call->first_patient = first_patient;
-    if (!measure_domains(machine, stop_patient)) return false;
-    size_t scratch_length = measure_scratch(machine), size_bytes = get_padded_size(scratch_length);
-    for (size_t index = 0; index < machine->register_domains.length; index++)
-        size_bytes += get_padded_size(get_register_length(machine, index));
-    size_t middle = (first_patient + stop_patient) / 2 / WORD_PATIENTS * WORD_PATIENTS;
-    if (size_bytes > machine->max_batch_bytes && middle > first_patient)
-        return run_batch(machine, first_patient, middle) && run_batch(machine, middle, stop_patient);
-    if (!place_vectors(machine, size_bytes, scratch_length)) return false;
-    for (const Step *step = machine->steps; step < machine->steps + machine->step_count; step++) {
-        call->operand_count = step->registers.length;
-        for (size_t index = 0; index < step->registers.length; index++) {
-            call->vectors[index] = machine->vectors[step->registers.items[index]];
-            call->lengths[index] = get_register_length(machine, step->registers.items[index]);
-        }
-        size_t scan_index = (size_t)machine->register_domains.items[step->registers.items[0]] - 1;
-        call->scan = scan_index < machine->scan_count ? machine->scans + scan_index : NULL;
-        call->parameters = step->parameters.items;
-        call->buffer = step->buffer;
-        call->buffer_size_bytes = step->buffer_size_bytes;
-        if (!step->kernel->run(call)) return false;
-    }
-    return true;
-}
-
-static bool run_blocks(Machine *machine, uint64_t *next_block) {
-    size_t block;
-    while ((block = __atomic_fetch_add(next_block, 1, __ATOMIC_RELAXED)) < machine->block_count) {
-        size_t count = MIN(machine->patient_count - block * BLOCK_PATIENTS, BLOCK_PATIENTS);
-        machine->call.block = block;
-        if (!run_batch(machine, 0, count + -count % WORD_PATIENTS)) return false;
-    }
-    return true;
+static void run_machine(Machine *machine, Arena *arena) {
+    machine->arena = *arena, *arena = (Arena){0};
+    PyThreadState *thread_state = PyEval_SaveThread();
+    bool is_complete = run_blocks(machine);
+    release_runs(machine);
+    PyEval_RestoreThread(thread_state);
+    *arena = machine->arena;
+    if (machine->is_out_of_memory) PyErr_NoMemory();
+    else if (!is_complete) PyErr_SetString(PyExc_ValueError, "an event index is out of range");
 }
 
 static PyObject *run_program(PyObject *module, PyObject *arguments) {
     (void)module;
-    Py_buffer mapping, next_block;
-    unsigned patient_count, max_batch_bytes;
-    PyObject *scans, *concatenations, *register_domains, *steps;
-    if (!PyArg_ParseTuple(arguments, "y*IO!O!OO!Iw*", &mapping, &patient_count, &PyList_Type, &scans,
-                          &PyList_Type, &concatenations, &register_domains, &PyList_Type, &steps,
-                          &max_batch_bytes, &next_block))
+    const char *instruction_set;
+    Py_buffer mapping, padding_bytes;
+    double padding_time_s;
+    unsigned long long seed;
+    unsigned value_bytes, block_count, max_segment_count, max_batch_bytes;
+    PyObject *capsule, *dictionary, *domains, *steps;
+    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dK", &capsule, &instruction_set, &value_bytes,
+                          &mapping, &block_count, &PyList_Type, &domains, &PyList_Type, &steps,
+                          &max_segment_count, &max_batch_bytes, &dictionary, &padding_bytes,
+                          &padding_time_s, &seed))
         return NULL;
-    Machine machine = {.call = {.mapping = mapping.buf, .mapping_size_bytes = (size_t)mapping.len},
-                       .patient_count = patient_count,
-                       .block_count = ((size_t)patient_count + BLOCK_PATIENTS - 1) / BLOCK_PATIENTS,
-                       .max_batch_bytes = max_batch_bytes};
-    if (next_block.len != 8 || (uintptr_t)next_block.buf % 8) {
-        PyErr_SetString(PyExc_ValueError, "next_block must be one aligned 64-bit integer");
-    } else if (parse_machine(&machine, scans, concatenations, register_domains, steps)) {
-        PyThreadState *thread_state = PyEval_SaveThread();
-        bool is_complete = run_blocks(&machine, next_block.buf);
-        free(machine.arena);
-        PyEval_RestoreThread(thread_state);
-        if (machine.is_out_of_memory) PyErr_NoMemory();
-        else if (!is_complete) PyErr_SetString(PyExc_ValueError, "an event index is out of range");
-    }
-    for (void **allocation; (allocation = machine.allocations); free(allocation))
-        machine.allocations = *allocation;
+    Parser parser = {
+        .machine = {.context = {.mapping = mapping.buf, .mapping_size_bytes = (size_t)mapping.len},
+                    .value_bytes = value_bytes,
+                    .block_count = block_count,
+                    .max_segment_count = max_segment_count,
+                    .max_batch_bytes = max_batch_bytes,
+                    .padding = {padding_bytes.buf, seed, padding_time_s, 0},
+                    .kernel_set = find_kernels(instruction_set, value_bytes)}};
+    Arena *arena = PyCapsule_GetPointer(capsule, ARENA_NAME);
+    if (padding_bytes.len != PADDING_BYTES)
+        PyErr_Format(PyExc_ValueError, "padding_bytes has %zd bytes, expected %zu",
+                     padding_bytes.len, PADDING_BYTES);
+    else if (arena && parse_program(&parser, dictionary, domains, steps))
+        run_machine(&parser.machine, arena);
+    for (void **allocation; (allocation = parser.allocations); free(allocation))
+        parser.allocations = *allocation;
     PyBuffer_Release(&mapping);
-    PyBuffer_Release(&next_block);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    PyBuffer_Release(&padding_bytes);
+    return PyErr_Occurred() ? NULL : PyLong_FromSize_t(arena->size_bytes);
 }
 
-/* A counting sort by block. `starts` has block_count + 1 zeros, and space for the runs follows. */
-static bool sort_runs(const Run *runs, const uint64_t *bounds, size_t bound_count,
-                      size_t block_count, uint64_t *starts) {
-    Run *sorted = (Run *)(starts + block_count + 1);
-    for (size_t pair = 0; pair < bound_count; pair += 2) {
-        for (size_t index = bounds[pair]; index < bounds[pair + 1]; index++) {
-            if (runs[index].block >= block_count) return false;
-            starts[runs[index].block]++;
-        }
-    }
-    for (size_t block = 0; block < block_count; block++) starts[block + 1] += starts[block];
-    for (size_t pair = bound_count; pair; pair -= 2)
-        for (size_t index = bounds[pair - 1]; index-- > bounds[pair - 2];)
-            sorted[--starts[runs[index].block]] = runs[index];
-    return true;
-}
-
-static PyObject *select_runs(PyObject *module, PyObject *arguments) {
-    (void)module;
-    Py_buffer runs, ranges;
-    unsigned block_count;
-    if (!PyArg_ParseTuple(arguments, "y*y*I", &runs, &ranges, &block_count)) return NULL;
-    const uint64_t *bounds = ranges.buf;
-    size_t bound_count = (size_t)ranges.len / 16 * 2, header_bytes = 8 * ((size_t)block_count + 1);
-    size_t size_bytes = header_bytes;
-    bool is_valid = ((uintptr_t)runs.buf | (uintptr_t)bounds) % 8 == 0;
-    for (size_t pair = 0; is_valid && pair < bound_count; pair += 2) {
-        uint64_t start = bounds[pair], stop = bounds[pair + 1];
-        is_valid = start <= stop && stop <= (size_t)runs.len / sizeof(Run);
-        size_bytes += (stop - start) * sizeof(Run);
-    }
-    PyObject *result = is_valid ? PyBytes_FromStringAndSize(NULL, (Py_ssize_t)size_bytes) : NULL;
-    if (result) {
-        uint64_t *starts = memset(PyBytes_AS_STRING(result), 0, header_bytes);
-        PyThreadState *thread_state = PyEval_SaveThread();
-        is_valid = sort_runs(runs.buf, bounds, bound_count, block_count, starts);
-        PyEval_RestoreThread(thread_state);
-    }
-    if (!is_valid) {
-        Py_CLEAR(result);
-        PyErr_SetString(PyExc_ValueError, "a run's index or block is out of range");
-    }
-    PyBuffer_Release(&runs);
-    PyBuffer_Release(&ranges);
-    return result;
+static PyObject *get_instruction_sets(PyObject *module, PyObject *unused) {
+    (void)module, (void)unused;
+    return has_avx2() ? Py_BuildValue("(ss)", "avx2", "baseline")
+                      : Py_BuildValue("(s)", "baseline");
 }
 
 static PyObject *pack_values(PyObject *module, PyObject *arguments) {
@@ -343,8 +297,9 @@ static PyObject *pack_values(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
+    {"create_arena", create_arena, METH_NOARGS, NULL},
     {"run_program", run_program, METH_VARARGS, NULL},
-    {"select_runs", select_runs, METH_VARARGS, NULL},
+    {"get_instruction_sets", get_instruction_sets, METH_NOARGS, NULL},
     {"pack_values", pack_values, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
@@ -352,4 +307,11 @@ static PyMethodDef methods[] = {
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_events", .m_size = -1,
                                         .m_methods = methods};
 
-PyMODINIT_FUNC PyInit__events(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__events(void) {
+    FOR_EACH(byte, 256)
+        for (size_t bits = byte, count = 0; bits; bits &= bits - 1)
+            set_bit_indexes[byte][count++] = (uint8_t)__builtin_ctzl(bits);
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntMacro(module, PADDING_BYTES)) Py_CLEAR(module);
+    return module;
+}

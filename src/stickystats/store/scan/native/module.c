@@ -69,27 +69,6 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static PyObject *find_codes(PyObject *module, PyObject *arguments) {
-    (void)module;
-    Py_buffer mapping;
-    unsigned long long shift;
-    PyObject *fields, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "y*OK", &mapping, &fields, &shift)) return NULL;
-    Parser parser = {.program = {mapping.buf, (size_t)mapping.len, .shift = shift}};
-    Lookup lookup = {0};
-    if (parse_search(&parser, fields, &lookup)) {
-        PyThreadState *thread_state = PyEval_SaveThread();
-        bool is_intact = find_keys(&parser.program, &lookup);
-        PyEval_RestoreThread(thread_state);
-        Py_ssize_t size_bytes = (Py_ssize_t)(lookup.key_count * sizeof *lookup.ids);
-        if (is_intact) result = PyBytes_FromStringAndSize((const char *)lookup.ids, size_bytes);
-        else PyErr_SetString(PyExc_ValueError, "a code's offset is outside the mapping");
-    }
-    free_program(&parser);
-    PyBuffer_Release(&mapping);
-    return result;
-}
-
 static void initialize_kernels(void) {
 #ifdef __x86_64__
     bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
@@ -111,7 +90,6 @@ static PyObject *get_kernel_names(PyObject *module, PyObject *unused) {
 
 static PyMethodDef methods[] = {
     {"scan_rows", scan_rows, METH_VARARGS, NULL},
-    {"find_codes", find_codes, METH_VARARGS, NULL},
     {"get_kernel_names", get_kernel_names, METH_NOARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

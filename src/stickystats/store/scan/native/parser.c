@@ -137,9 +137,8 @@ static void parse_keys(Parser *parser, PyObject *keys, Lookup *lookup) {
     for (size_t index = 0; index < lookup->key_count; index++) {
         PyObject *key = get_item(parser, keys, index);
         size_t size_bytes = (size_t)PyBytes_GET_SIZE(key);
-        lookup->keys[index] = (Key){memcpy(words, PyBytes_AS_STRING(key), size_bytes), size_bytes};
-        for (size_t offset = 0; offset < size_bytes; offset += 8, words++)
-            *words = __builtin_bswap64(*words);
+        lookup->keys[index] = create_key(words, PyBytes_AS_STRING(key), size_bytes);
+        words += (size_bytes + 7) / 8;
     }
 }
 
@@ -166,18 +165,6 @@ static Lookup *parse_lookup(Parser *parser, PyObject *fields) {
     };
     parse_keys(parser, keys, lookup);
     return lookup;
-}
-
-bool parse_search(Parser *parser, PyObject *fields, Lookup *lookup) {
-    if (setjmp(parser->on_error)) return false;
-    PyObject *keys = get_item(parser, fields, 2);
-    lookup->code_count = get_integer(parser, fields, 0, INT32_MAX);
-    lookup->text_offsets = parse_array(parser, fields, 1, 8 * (lookup->code_count + 2));
-    lookup->key_count = get_length(parser, keys);
-    lookup->keys = ALLOCATE(Key, lookup->key_count);
-    lookup->ids = ALLOCATE(uint32_t, lookup->key_count);
-    parse_keys(parser, keys, lookup);
-    return true;
 }
 
 static Factor *add_factor(Parser *parser, Aggregation *aggregation, size_t max_term_count) {

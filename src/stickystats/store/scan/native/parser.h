@@ -23,8 +23,6 @@ typedef struct {
 /* The caller sets the fields before `terms`, and the program's mapping and sizes. Returns false
  * with an exception set. Call free_program in either case. */
 bool parse_program(Parser *parser, PyObject *instructions);
-/* As parse_program, for find_keys alone. `fields` are (code_count, text_offsets_offset, keys). */
-bool parse_search(Parser *parser, PyObject *fields, Lookup *lookup);
 void free_program(Parser *parser);
 
 #endif

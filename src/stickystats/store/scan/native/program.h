@@ -138,6 +138,14 @@ typedef struct {
     size_t size_bytes;
 } Key;
 
+/* `words` has size_bytes / 8 + 1 zeros. */
+static inline Key create_key(uint64_t *words, const char *text, size_t size_bytes) {
+    __builtin_memcpy(words, text, size_bytes);
+    for (size_t index = 0; 8 * index < size_bytes; index++)
+        words[index] = __builtin_bswap64(words[index]);
+    return (Key){words, size_bytes};
+}
+
 /* Consecutive bitmaps of one block. */
 typedef struct {
     const Chunk *first, *stop;

@@ -1,0 +1,1 @@
+"""Cohort designs: their model, and their translation to definitions, text and statistics."""

@@ -1,0 +1,156 @@
+"""Translates the part of a design that decides who is in the cohort, and from which date."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+from stickystats.atlas import model as atlas_model
+from stickystats.atlas.cohort import import_cohort
+from stickystats.atlas.omop import CDM_TABLES
+from stickystats.cohorts import model
+from stickystats.cohorts.criteria import (
+    Clause,
+    CriterionTranslator,
+    format_count,
+    join_alternatives,
+)
+from stickystats.query.errors import InvalidRequest, call_at
+from stickystats.query.schema.model import Column
+
+COHORT_NAME = "cohort"
+COHORT_FILTER = f"exists({COHORT_NAME})"
+
+_DATE_COLUMNS = (Column("start", "date"),)
+
+
+class Membership(NamedTuple):
+    code_sets: dict[str, Any]
+    define: dict[str, str]  # It has COHORT_NAME.
+    sentences: list[str]
+    # Per attrition step: the events that remain after it. Each implies the previous one.
+    steps: list[Clause]
+    entry_columns: Sequence[Column]
+    exit_text: str | None  # What the end of a cohort's event means. None if it has no meaning.
+
+
+def translate_membership(design: model.Design, translator: CriterionTranslator) -> Membership:
+    if design.entry:
+        return _translate_entry(design.entry, design.groups, translator)
+    if design.definitions:
+        return _read_definitions(design.definitions)
+    if not any(map(translator.schema.find_table, CDM_TABLES)):
+        raise InvalidRequest(
+            f"an ATLAS cohort needs a dataset with the OMOP schema, which "
+            f"{translator.schema.dataset!r} does not have"
+        )
+    return _import_atlas(design.atlas or {})
+
+
+def _translate_entry(
+    entry: model.Entry, groups: Sequence[model.Group], translator: CriterionTranslator
+) -> Membership:
+    events, conditions, text = call_at("entry", translator.translate_selection, entry)
+    events += f" x WHERE {' AND '.join(conditions)}" if conditions else ""
+    has_periods = translator.schema.observation_periods is not None
+    columns = translator.get_table(entry.table).columns
+    rules = []
+    if has_periods:
+        days = entry.prior_days
+        rule = f"have at least {format_count(days, 'day')} of observation before entry"
+        rule = rule if days else "are under observation at entry"
+        rules.append(Clause(f"e.start - e.period_start >= {days}", f"Keep only those who {rule}"))
+    elif entry.prior_days:
+        raise InvalidRequest("entry: `prior_days` needs a dataset with observation periods")
+    translate_group = partial(_translate_group, translator, columns)
+    rules += [call_at(f"groups[{i}]", translate_group, group) for i, group in enumerate(groups)]
+
+    if entry.occurrence == "first" or not rules:
+        events, opening = f"first({events})", f"Patients enter at their first record {text}."
+    else:
+        opening = f"Patients enter at their earliest record {text} that passes every step below."
+    define = {"cohort_step0": events}
+    steps = [Clause("cohort_step0", f"Patients with a record {text}")]
+    for index, rule_clause in enumerate(rules, start=1):
+        name = f"cohort_step{index}"
+        define[name] = f"{steps[-1].expression} e WHERE {rule_clause.expression}"
+        steps.append(Clause(name, rule_clause.text))
+    end = " e UNTIL e.period_end" if has_periods else ""
+    define[COHORT_NAME] = f"first({steps[-1].expression}){end}"
+    sentences = [opening, *[f"{rule_clause.text}." for rule_clause in rules]]
+    exit_text = "the end of observation" if has_periods else None
+    return Membership(dict(translator.code_sets), define, sentences, steps, columns, exit_text)
+
+
+def _translate_group(
+    translator: CriterionTranslator, entry_columns: Sequence[Column], group: model.Group
+) -> Clause:
+    translate_criterion = partial(translator.translate_criterion, "e", entry_columns)
+    clauses = [
+        call_at(f"criteria[{index}]", translate_criterion, criterion)
+        for index, criterion in enumerate(group.criteria)
+    ]
+    conjunction = "or" if group.match == "any" else "and"
+    expression = f" {conjunction.upper()} ".join(clause.expression for clause in clauses)
+    text = f"; {conjunction} ".join(clause.text for clause in clauses)
+    columns_by_type = {
+        model.PatientCriterion: translator.schema.columns,
+        model.EntryCriterion: entry_columns,
+    }
+    birth_column = translator.birth_column
+    if any(
+        bool(birth_column and birth_column.nullable)
+        if isinstance(criterion, model.AgeCriterion)
+        else isinstance(criterion, model.ColumnFilter)
+        and any(
+            column.nullable and column.name == criterion.column
+            for column in columns_by_type[type(criterion)]
+        )
+        for criterion in group.criteria
+    ):
+        text += (
+            f" (a missing value does not {'qualify' if group.action == 'include' else 'exclude'})"
+        )
+    if group.action == "include":
+        return Clause(expression, f"Keep only those who have {text}")
+    return Clause(f"({expression}) IS NOT TRUE", f"Exclude those who have {text}")
+
+
+def _read_definitions(definitions: model.Definitions) -> Membership:
+    if COHORT_NAME not in definitions.define:
+        raise InvalidRequest(f"definitions: `define` must have {COHORT_NAME!r}, as events")
+    sentence = "Patients enter at their first event of “cohort”, which the text form defines."
+    steps = [Clause(COHORT_NAME, "Patients in the cohort")]
+    return Membership(
+        definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, "cohort exit"
+    )
+
+
+def _import_atlas(definition: dict[str, Any]) -> Membership:
+    imported = import_cohort(definition)
+    cohort = atlas_model.convert_json(definition, atlas_model.Cohort)
+    set_names = {item.id: item.name or f"concept set {item.id}" for item in cohort.concept_sets}
+    sources = [
+        f"“{set_names[fields['CodesetId']]}” in {domain}"
+        if fields.get("CodesetId") is not None
+        else domain
+        for criterion in cohort.primary_criteria.criteria_list
+        for domain, fields in criterion.items()
+    ]
+    text = f"an entry event of the ATLAS definition: {join_alternatives([*dict.fromkeys(sources)])}"
+    steps = [Clause("primary_events", f"Patients with {text}")]
+    if cohort.additional_criteria:
+        steps.append(Clause("qualified_events", "Apply the definition's additional criteria"))
+    steps += [
+        Clause(f"after_rule{number}", f"Apply inclusion rule {number}, “{rule.name or 'unnamed'}”")
+        for number, rule in enumerate(cohort.inclusion_rules, start=1)
+    ]
+    sentences = [
+        f"Patients enter at {text}.",
+        *[f"{step.text}." for step in steps[1:]],
+        "These are the file's own names. The text form has its windows, limits and exit rules.",
+    ]
+    if cohort.end_strategy or cohort.censor_window:
+        steps.append(Clause(COHORT_NAME, "Apply the definition's exit rules and censor window"))
+    return Membership(
+        imported["code_sets"], imported["define"], sentences, steps, _DATE_COLUMNS, "cohort exit"
+    )

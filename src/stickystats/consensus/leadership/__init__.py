@@ -1,0 +1,1 @@
+"""The choice of leader: measures the replicas, and replaces a leader that is slow or silent."""

@@ -1,0 +1,1 @@
+"""What a replica stores: log segments, checkpoints, records and the witness."""

@@ -1,0 +1,63 @@
+// The rows that a canonical definition leaves out of its cells, or keeps because of a null.
+
+const getLeaves = (node) => (node.column ? [node] : (node.and ?? node.or ?? []).flatMap(getLeaves));
+
+/** `testLeaf` evaluates the leaves on `column`. Every other leaf has the value `otherValue`. */
+function evaluateNode(node, column, testLeaf, otherValue) {
+  if (typeof node === "boolean") return node;
+  const evaluateChild = (child) => evaluateNode(child, column, testLeaf, otherValue);
+  if (node.and) return node.and.every(evaluateChild);
+  if (node.or) return node.or.some(evaluateChild);
+  return node.column === column ? testLeaf(node) : otherValue;
+}
+
+const includesNull = (leaf) => leaf.null === true;
+const canMatchNull = (node, column) => evaluateNode(node, column, includesNull, true);
+const mustMatchNull = (node, column) => evaluateNode(node, column, includesNull, false);
+
+function describeAxisGaps({ column, type, edges }, where, columns) {
+  const [first, last] = [edges[0], edges.at(-1)];
+  if (!Object.hasOwn(columns, column)) {
+    return `Rows with a value below ${first}, or of ${last} or more, are in no cell.`;
+  }
+  const { min, max } = columns[column];
+  const parse = type === "date" ? Date.parse : Number;
+  const hasRange = (isOutside) =>
+    isOutside([min, max]) &&
+    evaluateNode(where, column, ({ ranges = [] }) => ranges.some(isOutside), true);
+  const gaps = [
+    hasRange(([low]) => parse(low) < parse(first)) && `below ${first}`,
+    hasRange(([, high]) => parse(high) >= parse(last)) && `of ${last} or more`,
+  ].filter(Boolean);
+  if (!gaps.length) return null;
+  return (
+    `Rows with ${column} ${gaps.join(", or ")} are outside the edges, and in no cell. ` +
+    `The column runs from ${min} to ${max}.`
+  );
+}
+
+/** Returns a sentence for each axis whose edges omit rows that the filter can select. */
+export function listEdgeGaps({ by = [], where = true }, columns) {
+  const axes = by.filter(({ edges }) => edges);
+  return axes.map((axis) => describeAxisGaps(axis, where, columns)).filter(Boolean);
+}
+
+/** For each case of an attrition table, returns {isKept, text} for each null that reaches it. */
+export function listNullEffects({ kind, by = [], where = true }, columns) {
+  const axes = by.filter(({ cases }) => cases);
+  if (kind !== "histogram" || axes.length !== 1) return [];
+  const [{ cases }] = axes;
+  const removedColumns = new Set();
+  return cases.map((node) =>
+    [...new Set(getLeaves(node).map(({ column }) => column))]
+      .filter((name) => columns[name]?.nullable && !removedColumns.has(name))
+      .filter((name) => canMatchNull(where, name))
+      .map((name) => {
+        const rows = `the rows with no value of ${name}`;
+        const isKept = !mustMatchNull(node, name);
+        if (!isKept) removedColumns.add(name);
+        const exception = canMatchNull(node, name) ? ", unless its other conditions match" : "";
+        return { isKept, text: isKept ? `keeps ${rows}${exception}.` : `removes ${rows}.` };
+      }),
+  );
+}

@@ -1,0 +1,1 @@
+"""The types of the API's JSON bodies. The OpenAPI description is generated from them."""

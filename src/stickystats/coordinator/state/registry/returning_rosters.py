@@ -1,0 +1,43 @@
+"""Relates a returning roster to the earlier ones that had the same members and keys.
+
+Their network snapshots with equal site snapshots are *equivalent*: they have the same rows. An old
+pin gets its equivalent under the active roster at its first use, so no entry reads the history.
+"""
+
+from msgspec.structs import replace
+
+from stickystats.coordinator.state.archive import Archive, NetworkRecord
+from stickystats.coordinator.state.model import Dataset
+from stickystats.protocol.roster import get_roster_id
+from stickystats.query.identity import get_network_snapshot_id
+
+
+def index_rosters(archive: Archive, *roster_ids: bytes) -> None:
+    """Let `Archive.list_equal_roster_ids` find each of them."""
+    for roster_id in roster_ids:
+        if not archive.list_equal_roster_ids(roster_id):
+            members_id = get_roster_id(replace(archive.get_roster(roster_id), version=-1))
+            archive.add_equal_roster_id(members_id, roster_id)
+
+
+def list_equivalent_networks(archive: Archive, network_id: bytes) -> list[bytes]:
+    """Return the recorded ones, with `network_id`; or none if its roster has no equal."""
+    record = archive.get_network(network_id).record
+    if len(roster_ids := archive.list_equal_roster_ids(record.roster_id)) < 2:
+        return []
+    lineage = archive.get_roster(record.roster_id).lineage
+    network_ids = (get_network_snapshot_id(item, lineage, record.snapshots) for item in roster_ids)
+    return list(filter(archive.find_network, network_ids))
+
+
+def find_active_equivalent(
+    archive: Archive, dataset: Dataset, network_id: bytes
+) -> tuple[bytes, NetworkRecord] | None:
+    """Return the equivalent of `network_id` under the active roster. The archive may lack it."""
+    record, roster_id = archive.get_network(network_id).record, dataset.roster_id
+    if record.roster_id == roster_id or roster_id not in archive.list_equal_roster_ids(
+        record.roster_id
+    ):
+        return None
+    equivalent_id = get_network_snapshot_id(roster_id, dataset.lineage, record.snapshots)
+    return equivalent_id, replace(record, roster_id=roster_id, missing_sites=dataset.missing_sites)

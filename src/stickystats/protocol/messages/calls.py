@@ -1,0 +1,139 @@
+"""The three calls of the commit protocol, and the answers to them."""
+
+from typing import Annotated
+
+import msgspec
+
+from stickystats.protocol.messages.fields import (
+    MAX_BATCH_ATTEMPTS,
+    MAX_SEALED_BYTES,
+    VOTE_SIGNATURE_BYTES,
+    AttemptNumbers,
+    CallId,
+    Decision,
+    Digest,
+    LeaderNonce,
+    LogPosition,
+    Message,
+    Name,
+    Number,
+    Position,
+    Refusal,
+    Restriction,
+    SignedPayers,
+    Text,
+)
+from stickystats.protocol.roster import MAX_MEMBERS
+
+
+class ReleaseRequest(Message, frozen=True):
+    attempt: Number
+    release_id: Digest
+    # An encoded `NetworkSnapshot`, or its digest. A site postpones a digest that it does not know.
+    network_snapshot: Annotated[bytes, msgspec.Meta(max_length=2**20)]
+    definitions: tuple[bytes, ...]
+    analyst: Name
+    purpose: Text
+    supersedes: Annotated[tuple[Number, ...], msgspec.Meta(max_length=4096)] = ()
+    schema_version: Number = 0  # The coordinator's, under which `definitions` are canonical.
+    # Those of `Votes.signatures` that the coordinator has logged for this attempt or for
+    # `supersedes`. A site that lost its vote in a rollback finds its own among them.
+    vote_signatures: bytes = b""
+    requires_charged_draws: bool = False  # The request must cost the site nothing more.
+    restrictions: Annotated[tuple[Restriction, ...], msgspec.Meta(max_length=MAX_MEMBERS)] = ()
+
+
+class Prepare(Message, frozen=True, tag=1):
+    dataset: Name
+    floor: Number  # Every attempt of this dataset with a lower number is closed.
+    requests: Annotated[tuple[ReleaseRequest, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
+    # By the digest of a schema: the coordinator's first version that has all of its values.
+    schema_versions: dict[Digest, Number] = msgspec.field(default_factory=dict)
+    time_ms: Number = 0  # Unix time at the coordinator, in case the site's clock is behind.
+
+    @property
+    def attempts(self) -> tuple[int, ...]:
+        return tuple([request.attempt for request in self.requests])
+
+
+class Commit(Message, frozen=True, tag=2):
+    dataset: Name
+    attempts: AttemptNumbers  # Of one roster. The seal covers their releases in this order.
+    # In bytes, by attempt. The values of the other attempts are sent as int64.
+    packed_sizes: dict[Number, Number] = msgspec.field(default_factory=dict)
+    # The coordinator replicas that get the sealed replies instead of the caller, a slice of the
+    # sites each. They share the assembly of the documents.
+    collectors: tuple[Name, ...] = ()
+    decisions: dict[Number, Decision] = msgspec.field(default_factory=dict)  # By attempt.
+
+
+class Abort(Message, frozen=True, tag=3):
+    dataset: Name
+    attempts: AttemptNumbers
+    # By attempt number. It decides an attempt that is in doubt, and affects no other.
+    keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
+    floor: Number = 0
+    # The decided ones that were open at a cold start: lost entries can have published them.
+    reopened_attempts: tuple[Number, ...] = ()
+    # By reopened attempt, in a call to one dropped site. It stores them if it charges the attempt.
+    payers: dict[Number, SignedPayers] = msgspec.field(default_factory=dict)
+
+
+CallBody = Prepare | Commit | Abort
+
+
+class Call(Message, frozen=True, tag=1):
+    """One round of one batch. Any replica of the site accepts it."""
+
+    position: Position | None  # The latest that the coordinator has seen from this site.
+    call_id: CallId  # Never used for another body.
+    transmission: Number  # Counts resends. The copies of one transmission are equal.
+    body: bytes  # From `encode_body`: compressed once, for every site.
+    log_position: LogPosition | None = None  # A site with another `fence_id` ignores the call.
+
+
+class Votes(Message, frozen=True, tag=1):
+    """The vote is yes on every attempt of the call that is neither refused nor postponed."""
+
+    refusals: Annotated[dict[Number, Refusal], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
+    postponed: AttemptNumbers = ()  # The site could not compute these draws yet, and has not voted.
+    # The site aborted every attempt that these supersede without a commit, so none can be opened.
+    void_predecessors: AttemptNumbers = ()
+    # `VOTE_SIGNATURE_BYTES` per attempt, in the order of the call. Zeros unless the vote is yes.
+    signatures: Annotated[
+        bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
+    ] = b""
+    time_ms: Number = 0  # Unix time at the site, which dates its charges after a restore.
+
+
+class Committed(Message, frozen=True, tag=2):
+    # Empty if it was sent to one of `Commit.collectors`.
+    sealed: Annotated[bytes, msgspec.Meta(max_length=MAX_SEALED_BYTES)]
+
+
+class Aborted(Message, frozen=True, tag=3):
+    refunded: AttemptNumbers
+    # The site had committed these, which takes a rollback or the site's own drop in between. It
+    # keeps their charges, and the coordinator records them.
+    charged: AttemptNumbers = ()
+    # A rollback may have lost the site's commit. It holds the draws until `Abort.keeps_charge`.
+    in_doubt: AttemptNumbers = ()
+
+
+class NotPrepared(Message, frozen=True, tag=4):
+    """The answer to a commit, unless the site holds a yes vote for each of its attempts."""
+
+
+class Failure(Message, frozen=True, tag=5):
+    """A transient error: this copy of the call had no effect."""
+
+
+Answer = Votes | Committed | Aborted | NotPrepared | Failure
+
+
+class Reply(Message, frozen=True, tag=1):
+    position: Position | None  # `None` only with a `Failure`.
+    call_id: CallId
+    answer: Answer
+    leader_nonce: LeaderNonce = b""
+    transmission: Number = 1  # The earliest of the call that would have caused this reply.

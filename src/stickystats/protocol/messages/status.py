@@ -1,0 +1,186 @@
+"""A site's periodic status, and the coordinator's acknowledgement of it."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from stickystats.privacy.amounts import Unit
+from stickystats.protocol.messages.fields import (
+    Amount,
+    CallId,
+    Decision,
+    Digest,
+    LeaderNonce,
+    LogPosition,
+    Message,
+    Name,
+    Number,
+    Position,
+    RevocationIds,
+)
+from stickystats.protocol.roster import MAX_MEMBERS, Roster
+from stickystats.versions import BASE_PROTOCOL_VERSION
+
+
+class Policy(Message, frozen=True):
+    """A steward's limits on one dataset. Amounts are in the unit of the budget."""
+
+    is_paused: bool = False
+    statistic_cap: Amount | None = None
+    period_cap: Amount | None = None
+    period_days: Annotated[int, msgspec.Meta(ge=1, le=366)] = 30
+    forbidden_columns: tuple[Name, ...] = ()
+    blocked_analysts: tuple[Name, ...] = ()
+    requires_purpose: bool = False
+    pooled_max_colluding: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] | None = None
+    pooled_roster_id: Digest | None = None  # The roster that `pooled_max_colluding` refers to.
+    max_dropped_sites: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] = 0
+    # The latest roster that the steward approved manually, once `max_dropped_sites` has been set.
+    approved_roster_id: Digest | None = None
+
+
+class SnapshotView(Message, frozen=True):
+    as_of: Name | None
+    schema_version: Number
+    binding: Digest  # Keyed digest of the snapshot id and its fingerprint.
+    is_retired: bool
+    encrypted_fingerprint: bytes = b""  # Only the site can decrypt it, after a rollback.
+    missing_schema_digest: bytes = b""  # Set while `schema_version` is 0, after a restore.
+    missing_inputs: tuple[Name, ...] = ()  # Each "table" or "table.column" that its export lacks.
+
+
+class DatasetView(Message, frozen=True):
+    """What a site tells the coordinator about one dataset."""
+
+    lineage: bytes
+    total: Amount
+    policy: Policy
+    roster_ids: tuple[Digest, ...]
+    current_snapshot: Name | None
+    snapshots: dict[Name, SnapshotView]
+    schema_count: Number = 1  # The schema versions that the steward has approved.
+    # Of those versions, in the site's order. Empty in events of version 0.5.0 or earlier.
+    schema_digests: tuple[Digest, ...] = ()
+    unit: Unit | None = None
+    # These return to the site after a rollback. The coordinator does not read them.
+    erasure_count: Number = 0
+    publication_ids: tuple[bytes, ...] = ()
+    withdrawal_id: bytes = b""
+    total_signature: bytes = b""
+    lost_spending: Amount = "0"
+    published_ms: Number = 0
+    change_ids: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)  # By setting.
+    settings_signature: bytes = b""
+
+
+class SchemaRange(Message, frozen=True):
+    """Asks for the part of an encoded schema that starts at `offset`."""
+
+    dataset: Name
+    digest: Digest
+    offset: Number
+
+
+class SchemaPart(Message, frozen=True):
+    range: SchemaRange
+    content: bytes  # Empty if the sender lacks the schema.
+
+
+class DatasetOffer(Message, frozen=True):
+    """What the coordinator asks a site's steward to approve."""
+
+    unit: Unit
+    schemas: tuple[bytes, ...]  # Empty in a message: the site fetches them by `schema_digests`.
+    rosters: tuple[Roster, ...]  # The active roster, then any proposed and transitional ones.
+    schema_digests: tuple[Digest, ...] = ()
+
+
+class SiteEvent(Message, frozen=True):
+    """A site's whole view after the steward action with ledger sequence `number`."""
+
+    number: Number
+    position: Position
+    datasets: dict[Name, DatasetView]
+
+
+# Why a site makes no new draw of a dataset, where the coordinator's ledger cannot show it.
+BlockReason = Literal[
+    "restoring", "data_drift", "source_unavailable", "store_missing", "budget_exhausted"
+]
+
+
+class RollbackReport(Message, frozen=True):
+    """What shows the coordinator that it was rolled back, and what it has lost."""
+
+    log_position: LogPosition | None = None  # The latest in the site's log.
+    rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
+    charged: dict[Name, Amount] = msgspec.field(default_factory=dict)  # By dataset.
+    last_attempt: Number = 0  # The highest that the site has seen. The coordinator skips it.
+    lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
+    is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
+    # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
+    commit_proofs: dict[Number, Decision] | None = None
+
+
+class StatusQuery(Message, frozen=True):
+    """What the site asks for in the next `Acknowledgement`."""
+
+    schema_range: SchemaRange | None = None
+    needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
+
+
+class SiteHealth(Message, frozen=True):
+    """For display only: a site decides each vote itself."""
+
+    package_version: Name = ""  # Of the site's leader.
+    drifted_datasets: tuple[Name, ...] = ()
+    blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)
+
+
+class Status(Message, frozen=True, tag=2):
+    """Sent periodically by a site's leader to every coordinator replica."""
+
+    term: Number
+    is_serving: bool
+    offer_version: Number
+    event: SiteEvent | None  # Present until it is acknowledged.
+    event_number: Number = 0  # The site's latest.
+    is_routine: bool = False  # Nothing at the site waits for an acknowledgement.
+    leader_nonce: LeaderNonce = b""
+    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
+    query: StatusQuery = StatusQuery()
+    rollback: RollbackReport = RollbackReport()
+    health: SiteHealth = SiteHealth()
+
+
+class SparseFloor(Message, frozen=True):
+    """Every attempt below `number`, in any dataset, is closed, except those of `open_numbers`."""
+
+    number: Number
+    open_numbers: tuple[Number, ...]
+
+
+class Acknowledgement(Message, frozen=True, tag=2):
+    """The coordinator leader's answer to a `Status`."""
+
+    position: Position | None
+    event_number: Number  # The latest event of this site in the coordinator's log.
+    oldest_roster_versions: dict[Name, Number]
+    offer_version: Number
+    offers: dict[Name, DatasetOffer] | None  # Omitted if the site has `offer_version`.
+    floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
+    # When to send the next status. Statuses that arrive together cost one wake-up.
+    status_delay_ms: Annotated[int, msgspec.Meta(ge=100, le=1100)] = 1000
+    schema_part: SchemaPart | None = None  # Answers `StatusQuery.schema_range`.
+    revocation_ids: RevocationIds = ()  # Sent with `offers`.
+    rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
+    sparse_floor: SparseFloor | None = None  # Answers `StatusQuery.needs_sparse_floor`.
+    is_cold_start: bool = False  # The coordinator has yet to test some site's `log_position`.
+    site_rollback_id: CallId = b""  # The site's latest `RollbackReport.rollback_id`.
+    log_position: LogPosition | None = None
+    # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
+    replaced_position: LogPosition | None = None
+    # Set until the site has reported after a cold start or a rollback.
+    open_attempts: tuple[Number, ...] | None = None
+    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
+    leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.

@@ -1,0 +1,150 @@
+"""Reads the columns of the patients and of the event tables."""
+
+from collections.abc import Mapping
+from functools import cached_property
+
+from stickystats.query.events import operations as ops
+from stickystats.query.events.nodes import Node
+from stickystats.query.events.planning.domains import (
+    PATIENTS,
+    CodeBounds,
+    Domain,
+    Support,
+    count_codes,
+)
+from stickystats.query.events.planning.indexes import OBSERVED_COLUMN, list_index_columns
+from stickystats.query.events.planning.relations import Relation, unite_relations
+from stickystats.query.events.planning.sorting import PATIENT_EXTENT, SortedValues, rank_limits
+from stickystats.query.events.planning.vectors import (
+    CODE_BITS,
+    MAXIMUM,
+    NULL,
+    Extent,
+    LazyColumns,
+    Reference,
+    Vector,
+    VectorBuilder,
+)
+from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS, EventTable
+from stickystats.query.schema.model import Column, Schema
+
+
+class Scanner:
+    """A category is its rank in `text_ranks`, so that any two compare and sort as text."""
+
+    def __init__(self, builder: VectorBuilder, schema: Schema, nodes: list[Node]) -> None:
+        self._builder = builder
+        self._schema = schema
+        self._scans: dict[tuple[object, ...], Relation] = {}
+        self._nodes = nodes
+
+    @cached_property
+    def text_ranks(self) -> dict[str, int]:
+        columns = [node.type for node in self._nodes if isinstance(node.type, Column)]
+        for node in self._nodes:
+            if isinstance(node.operation, ops.Table):
+                columns += node.events_type.columns.values()
+        value_lists = {id(column.values): column.values for column in columns}
+        texts = sorted(set[str]().union(*value_lists.values()))
+        return {text: rank for rank, text in enumerate(texts)}
+
+    def read_patient_column(self, name: str) -> Vector:
+        column, reference = self._schema.get_column(name), Reference("patient_column", name)
+        return self._read_values("read_planes", column, PATIENTS, reference)
+
+    def scan_table(
+        self, table: EventTable, sets: Mapping[int, CodeBounds], support: Support
+    ) -> Relation:
+        """Return the events with a code in the set of any index in `sets`, or else all events."""
+        parts = [self._scan_index(table, *item, support) for item in sets.items()]
+        if parts[1:]:
+            codes = parts[1].read_column(list_index_columns(self._schema, table)[0] or "")
+            parts[1] = parts[1].apply_filter(
+                self._builder.test_codes(codes, sets[0], is_negated=True)
+            )
+        return unite_relations(parts or [self._scan_index(table, 0, None, support)])
+
+    def read_period_column(self, events: Relation, name: str) -> Vector:
+        builder, table = (
+            self._builder,
+            self._schema.find_table(self._schema.observation_periods or ""),
+        )
+        assert table is not None
+        periods, days = self.scan_table(table, {}, events.support), events.read_column("start")
+        dates, index = list(map(periods.read_column, DATE_COLUMNS)), PERIOD_COLUMNS.index(name)
+        if events.has_one_element:
+            is_inside = builder.test_between(periods.broadcast_values(days), *dates)
+            return periods.apply_filter(is_inside).find_extreme(MAXIMUM, dates[index])
+        sequence = SortedValues(periods.patients, [], dates[0])
+        stops = rank_limits(builder, sequence, events.patients, [], days, is_inclusive=True)
+        patients, *dates = (
+            builder.gather_values(values, stops, -1, NULL) for values in (periods.patients, *dates)
+        )
+        is_inside = builder.intersect_masks(
+            builder.test_identical(patients, events.patients),
+            builder.test_between(days, days, dates[1]),
+        )
+        values = builder.select_values(is_inside, dates[index])
+        values.is_ascending |= days.is_ascending  # Periods do not overlap.
+        return values
+
+    def _scan_index(
+        self, table: EventTable, index_number: int, bounds: CodeBounds | None, support: Support
+    ) -> Relation:
+        key = (table.name, index_number, bounds)
+        for scan in support:
+            if (scan.table, scan.index_number, scan.bounds) == key and (
+                len(support) == 1 or not scan.support
+            ):
+                support = scan.support
+        if (events := self._scans.get((*key, support))) is None:
+            index_name = list_index_columns(self._schema, table)[0]
+            code_count = count_codes(bounds) if index_name else 1
+            domain = Domain(self._schema.max_events, *key, code_count, support)
+            events = self._scans[*key, support] = self._build_scan(table, domain, index_name)
+        return events
+
+    def _build_scan(self, table: EventTable, domain: Domain, index_name: str | None) -> Relation:
+        builder, columns = (
+            self._builder,
+            {item.name: item for item in (*table.columns, OBSERVED_COLUMN)},
+        )
+
+        def build_column(name: str) -> Vector:
+            column = columns["start" if name == "end" and not table.has_end else name]
+            if name == index_name:
+                return self._read_values("read_codes", column, domain, None)
+            values = self._read_values(
+                "read_column", column, domain, Reference("event_column", column.name)
+            )
+            values.is_ascending |= domain.has_one_run and column.name == "start"
+            return values
+
+        indexes = builder.fill_indexes(PATIENTS)
+        patients = builder.add_vector(
+            "repeat_values", PATIENT_EXTENT, indexes, domain=domain, is_ascending=domain.has_one_run
+        )
+        return Relation(
+            builder,
+            patients,
+            builder.fill_constant(domain, 1),
+            LazyColumns(build_column).__getitem__,
+            (domain,),
+            has_stored_starts=True,
+        )
+
+    def _read_values(
+        self, kernel: str, column: Column, domain: Domain, reference: Reference | None
+    ) -> Vector:
+        values = self._builder.add_vector(
+            kernel, get_column_extent(column), domain=domain, reference=reference
+        )
+        if column.type != "category":
+            return values
+        return self._builder.map_values([self.text_ranks[text] for text in column.values], values)
+
+
+def get_column_extent(column: Column) -> Extent:
+    if column.type == "code":
+        return 0, (1 << CODE_BITS) - 2, column.nullable
+    return column.minimum, column.maximum, column.nullable

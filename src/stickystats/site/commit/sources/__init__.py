@@ -1,0 +1,1 @@
+"""Drift confirmation, and the copies of a store."""

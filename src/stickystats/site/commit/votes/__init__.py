@@ -1,0 +1,1 @@
+"""Validates a prepare, and plans each of its votes."""

@@ -1,0 +1,1 @@
+"""Checks a snapshot's source files, on this host and on others."""

@@ -1,0 +1,165 @@
+"""Checks source files on this replica's machine, for the leader and for a publication."""
+
+import asyncio
+import logging
+import math
+import secrets
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from queue import SimpleQueue
+from typing import NamedTuple
+
+import msgspec
+
+from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
+from stickystats.runtime.files import write_private_file
+from stickystats.runtime.net.transport import Transport
+from stickystats.site.commit.sources.drift import PROMPT_CHECK_MS, CheckProgress
+from stickystats.site.server.methods import CheckSources, register_method
+from stickystats.site.server.replica import SiteReplica
+from stickystats.store.source_files import SourceMonitor, VerifiedFiles
+
+# Saves a restarted replica the hash of every source, which releases would wait for.
+VERIFIED_FILES_NAME = "verified-sources.v1"
+AUDIT_INTERVAL_S = 5.0
+HASH_POLL_INTERVAL_S = PROMPT_CHECK_MS / 4000
+POLL_TIMEOUT_S = 1.0  # After this long without progress, a check is "pending".
+MAX_POLLED_CHECKS = 16
+ABANDONED_CHECK_TIMEOUT_S = 30.0  # Since the latest poll.
+
+logger = logging.getLogger(__name__)
+
+
+class _Request(NamedTuple):
+    future: asyncio.Future[SourceReport]
+    is_for_vote: bool
+
+
+class _SourceCheck:
+    """One binding of sources. Callers share a pass, which begins after the last of them called.
+
+    A pass runs on a daemon thread, because even `stat` can block for ever on a network file system.
+    """
+
+    def __init__(self, sources: tuple[SourceFile, ...], verified_files: VerifiedFiles) -> None:
+        self.sources = sources
+        self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
+        self._loop = asyncio.get_running_loop()
+        self._hashed_at_s = -math.inf
+        self._has_written_file = False  # In the current pass.
+        self._polled_at_s = -math.inf
+        self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
+        self._requests: SimpleQueue[_Request | None] = SimpleQueue()
+        threading.Thread(target=self._run_passes, name="sources", daemon=True).start()
+
+    async def poll_check(self, check_id: bytes, is_for_vote: bool) -> CheckProgress:
+        if (future := self._futures.pop(check_id, None)) is None:
+            future = self._loop.create_future()
+            self._requests.put(_Request(future, is_for_vote))
+        self._futures[check_id], self._polled_at_s = future, time.monotonic()
+        is_hashing = False
+        # Counting intervals keeps a pause of this process from ending the wait.
+        for _ in range(round(POLL_TIMEOUT_S / HASH_POLL_INTERVAL_S)):
+            await asyncio.wait([future], timeout=HASH_POLL_INTERVAL_S)
+            if future.done():
+                self._futures.pop(check_id, None)
+                return future.result()
+            # Without a prompt answer, the leader would stop waiting for a file that was written.
+            if is_hashing := time.monotonic() - self._hashed_at_s < POLL_TIMEOUT_S:
+                break
+        if len(self._futures) > MAX_POLLED_CHECKS:
+            del self._futures[next(iter(self._futures))]
+        if not is_hashing:
+            return "pending"
+        return "hashing" if self._has_written_file else "rehashing"
+
+    def is_awaited(self) -> bool:
+        """Return whether a caller has yet to receive its result, and is still polling."""
+        idle_duration_s = time.monotonic() - self._polled_at_s
+        return bool(self._futures) and idle_duration_s < ABANDONED_CHECK_TIMEOUT_S
+
+    def close(self) -> None:
+        """End the thread, once it has answered the earlier requests."""
+        self._requests.put(None)
+
+    def _record_hash_progress(self, is_written: bool) -> None:
+        self._has_written_file |= is_written
+        self._hashed_at_s = time.monotonic()
+
+    def _run_passes(self) -> None:
+        items: list[_Request | None] = []
+        while None not in items:
+            items = [self._requests.get()]
+            items += [self._requests.get() for _ in range(self._requests.qsize())]
+            if requests := list(filter(None, items)):
+                self._run_pass(requests)
+
+    def _run_pass(self, requests: list[_Request]) -> None:
+        try:
+            report = self.monitor.read_report(any(it.is_for_vote for it in requests))
+            callbacks = [partial(request.future.set_result, report) for request in requests]
+        except Exception as error:
+            callbacks = [partial(request.future.set_exception, error) for request in requests]
+        self._hashed_at_s, self._has_written_file = -math.inf, False
+        with suppress(RuntimeError):  # The event loop has closed.
+            for callback in callbacks:
+                self._loop.call_soon_threadsafe(callback)
+
+
+class SourceChecks:
+    def __init__(self, replica: SiteReplica, data_directory: Path) -> None:
+        self._replica = replica
+        self._path = data_directory / VERIFIED_FILES_NAME
+        # By dataset: its bound sources, and those that are about to be bound.
+        self._checks: dict[str, list[_SourceCheck]] = {}
+        self._verified_files: VerifiedFiles
+        try:
+            content = self._path.read_bytes()
+            self._verified_files = msgspec.msgpack.decode(content, type=VerifiedFiles)
+        except (OSError, ValueError):  # The first check then hashes every source.
+            self._verified_files = {}
+
+    def register_methods(self, transport: Transport) -> None:
+        register_method(transport, CheckSources, self.check_sources)
+
+    async def check_sources(self, request: CheckSources) -> CheckProgress:
+        check = self._get_check(request.dataset, request.sources)
+        return await check.poll_check(request.check_id, request.is_for_vote)
+
+    async def run(self) -> None:
+        """Keep the digests of the bound sources known, on followers too, and audit them."""
+        check_id = secrets.token_bytes(16)
+        while True:
+            verified_files: VerifiedFiles = {}
+            for name, dataset in list(self._replica.machine.state.datasets.items()):
+                check = self._get_check(name, dataset.sources)
+                if isinstance(await check.poll_check(check_id, False), SourceReport):
+                    verified_files |= await asyncio.to_thread(check.monitor.audit_files)
+            if verified_files and verified_files != self._verified_files:
+                self._verified_files = verified_files
+                await asyncio.to_thread(self._save_verified_files)
+            await asyncio.sleep(AUDIT_INTERVAL_S)
+
+    def _get_check(self, name: str, sources: tuple[SourceFile, ...]) -> _SourceCheck:
+        checks = self._checks.setdefault(name, [])
+        for check in checks:
+            if check.sources == sources:
+                return check
+        # A follower's applied state can be behind, so the latest check stays as well.
+        dataset = self._replica.machine.state.datasets.get(name)
+        for check in checks[:-1]:
+            if (dataset is None or check.sources != dataset.sources) and not check.is_awaited():
+                checks.remove(check)
+                check.close()
+        checks.append(_SourceCheck(sources, self._verified_files))
+        return checks[-1]
+
+    def _save_verified_files(self) -> None:
+        try:
+            write_private_file(self._path, msgspec.msgpack.encode(self._verified_files))
+        except OSError as error:
+            logger.warning("cannot save the verified sources", extra={"error": str(error)})

@@ -1,0 +1,1 @@
+"""Serves the steward's commands."""

@@ -1,0 +1,1 @@
+"""A replica's stores: their uploads, copies and erasure."""

@@ -1,0 +1,31 @@
+"""The part of an event release's evaluation that reads no row, and can run in another process."""
+
+from typing import NamedTuple
+
+from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.planning.vectors import Vector
+from stickystats.query.events.work import get_patient_work
+from stickystats.query.schema.model import Column, Schema
+from stickystats.query.statistics.binding import BoundRelease
+from stickystats.query.statistics.model import Statistic
+from stickystats.store.events.delay import DURATION_S_PER_WORK
+
+# A long program's time depends on the machine's other load: 1,098 windows took 0.9 to 1.7 ns
+# per unit of work. No definition of the PhenotypeLibrary has this many steps.
+_MAX_SHORT_STEP_COUNT, _LONG_PROGRAM_FACTOR = 1000, 4 / 3
+
+
+class EventPlan(NamedTuple):
+    statistics: list[Statistic]
+    columns: list[Column]  # The derived ones, which `program` writes.
+    program: list[Vector]
+    patient_time_s: float  # The most CPU time that one patient adds to `program`.
+
+
+def plan_release(release: BoundRelease, store_schema: Schema) -> EventPlan:
+    program = plan_program(release.nodes, store_schema)
+    columns = list(map(release.schema.get_column, release.nodes))
+    patient_time_s = get_patient_work(program, store_schema) * DURATION_S_PER_WORK
+    if len(program) > _MAX_SHORT_STEP_COUNT:
+        patient_time_s *= _LONG_PROGRAM_FACTOR
+    return EventPlan(release.statistics, columns, program, patient_time_s)

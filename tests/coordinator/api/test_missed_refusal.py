@@ -1,0 +1,82 @@
+"""A waiting POST whose release is refused and admitted again before its handler runs."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from stickystats.coordinator.api.authentication import Caller
+from stickystats.coordinator.api.endpoints import releases
+from stickystats.coordinator.api.messages import ApiRequest
+from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.state.drops.redirects import follow_analyst
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET
+from tests.support.coordinator_log import SITES, CoordinatorLog
+
+STATISTIC = {"kind": "count", "rho": "1"}
+
+
+@pytest.fixture
+def log(monkeypatch):
+    monkeypatch.setattr(releases, "_is_small", lambda stored: True)
+    log = CoordinatorLog()
+    log.create_analyst("ada")
+    return log
+
+
+def post_with_missed_refusal(log, statistic, continue_release):
+    """`continue_release` runs after the second admission, and returns whether the release ended."""
+
+    async def submit_command(command, call):
+        return log.submit_command(command)
+
+    async def wait_for_release_change(release_id, deadline_s, analyst):
+        log.refuse_release(release_id)
+        await asyncio.to_thread(log.admit_count, statistic, ADMINISTRATOR)
+        return continue_release(release_id)
+
+    backend = Mock(
+        machine=log.machine,
+        submit_command=submit_command,
+        apply_command=submit_command,
+        wait_for_release_change=wait_for_release_change,
+        **{"loop.time.return_value": 0.0},
+    )
+    authenticator = AsyncMock(**{"identify_caller.return_value": Caller("ada", False, b"ada")})
+    queues = SimpleNamespace(run_job=AsyncMock(side_effect=lambda _, size, job, **options: job()))
+    waiting_sites = AsyncMock(**{"fetch_sites.return_value": []})
+    parser = BodyParser(backend, queues)
+    handlers = releases.ReleaseHandlers(backend, authenticator, waiting_sites, parser)
+    body = json.dumps({"dataset": DATASET, "statistics": [statistic]}).encode()
+    return asyncio.run(handlers.create_release(ApiRequest("", b"ada", {}, {}, "key", body)))
+
+
+@pytest.mark.parametrize("statistic", [STATISTIC, {"kind": "count", "margin": 10}])
+@pytest.mark.parametrize("is_superseded", [False, True])
+def test_key_of_a_post_that_gets_the_document_stays_bound(log, statistic, is_superseded):
+    def publish_release(release_id):
+        if is_superseded:
+            log.decide_release(release_id)
+            log.change_roster(SITES[:-1])
+            log.finish_roster_change()
+        final_id = follow_analyst(log.machine.archive, release_id, ADMINISTRATOR)
+        assert (final_id != release_id) == is_superseded
+        log.publish_release(final_id)
+        return True
+
+    response = post_with_missed_refusal(log, statistic, publish_release)
+    assert response.status == 200
+    log.rotate_snapshot("site-a", "s1")
+    assert log.admit_count(statistic, "ada", "key").release_id == response.release_id
+    assert log.admit_count({"rho": "2"}, "ada", "key").refusal.code == "idempotency_conflict"
+
+
+def test_post_that_ends_with_202_is_ordered_before_the_refusal(log):
+    """So its analyst pays nothing for that release, and the key is free."""
+    response = post_with_missed_refusal(log, STATISTIC, lambda release_id: False)
+    assert response.status == 202
+    (request,) = log.requests.values()
+    assert [requester.analyst for requester in request.requesters] == [ADMINISTRATOR]
+    assert log.admit_count({"kind": "count", "rho": "2"}, "ada", "key").refusal is None

@@ -1,0 +1,108 @@
+"""Repeats after a drop under standing approvals, with a rollback or an outdated lookup."""
+
+import json
+
+import pytest
+
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
+from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.protocol.document import expand_document
+from stickystats.protocol.messages import Abort, Commit
+from stickystats.site.state.commands import UpdatePolicy
+from tests.coordinator.recovery.repair.test_margins import (
+    BODY,
+    patch_table_evaluation,  # noqa: F401
+    repeat_pinned_request,
+)
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import DATASET
+from tests.support.coordinator_log import build_admit_command
+from tests.support.rollbacks import RestorableCoordinator
+
+
+@pytest.fixture
+def coordinator():
+    coordinator = RestorableCoordinator("rho")
+    for site in coordinator.sites.values():
+        site.submit(UpdatePolicy(DATASET, max_dropped_sites=1, pooled_max_colluding=0))
+    coordinator.settle_messages()
+    return coordinator
+
+
+def activate_roster(coordinator, site_count):
+    coordinator.apply_command(ProposeRoster(DATASET, tuple(SITE_NAMES[:site_count])))
+    assert coordinator.dataset.proposed_roster_id is None
+
+
+def request_release(coordinator, body=BODY):
+    release_id = coordinator.apply_command(build_admit_command(coordinator, body)).release_id
+    assert coordinator.read_document(release_id)
+    return release_id
+
+
+def test_margin_keeps_its_cost_if_the_drop_became_permanent(coordinator):
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 2)
+        expected_id = request_release(coordinator)
+        network_id = coordinator.dataset.network_snapshot_id
+        coordinator.approve_offers(*SITE_NAMES[:2])
+        assert not coordinator.dataset.missing_sites
+    expected_accounts = coordinator.get_site_accounts()
+    activate_roster(coordinator, 2)
+    assert repeat_pinned_request(coordinator, network_id) == expected_id
+    assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_pooled_release_of_a_lost_returning_roster_is_not_charged_again(coordinator):
+    body = BODY | {"output": "pooled"}
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 2)
+        activate_roster(coordinator, 3)
+        expected_id = request_release(coordinator, body)
+    expected_accounts = coordinator.get_site_accounts()
+    assert request_release(coordinator, body) == expected_id
+    assert coordinator.get_site_accounts() == expected_accounts
+    request_release(coordinator)
+
+
+def test_lookup_before_a_rotation_does_not_answer_with_the_earlier_snapshot(coordinator):
+    expected_id = request_release(coordinator)
+    activate_roster(coordinator, 2)
+    activate_roster(coordinator, 3)
+    command = build_admit_command(coordinator, BODY)
+    assert coordinator.apply_command(command).release_id == expected_id
+    coordinator.publish_snapshot(SITE_NAMES[0], "s1")
+    assert coordinator.submit(command).refusal.code == STALE_SCHEMA
+
+
+def test_repair_copies_a_charge_whose_settlement_was_lost(coordinator):
+    """The returned site has forgotten the attempt, so a second settlement reports no charge."""
+    with coordinator.withhold_calls(Commit, "site-b"):
+        coordinator.apply_command(build_admit_command(coordinator, BODY))
+        coordinator.submit(ProposeRoster(DATASET, tuple(SITE_NAMES[:2])))
+        coordinator.settle_messages("site-c")
+    coordinator.settle_messages("site-c")
+    assert coordinator.machine.state.sites["site-c"].unsettled_attempts
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        activate_roster(coordinator, 3)
+        request_release(coordinator, BODY | {"statistics": [{"kind": "count", "rho": "0.1"}]})
+    with coordinator.withhold_calls(Abort, "site-c"):
+        coordinator.settle_messages()
+    coordinator.settle_messages()
+    assert not coordinator.machine.state.sites["site-c"].unsettled_attempts
+    expected = coordinator.sites["site-c"].dataset.charged
+    assert coordinator.dataset.accounts["site-c"].charged == expected
+
+
+def test_pin_from_before_a_rotation_and_a_drop_moves_to_the_returning_roster(coordinator):
+    pinned_id = coordinator.dataset.network_snapshot_id
+    coordinator.publish_snapshot(SITE_NAMES[0], "s1")
+    activate_roster(coordinator, 2)
+    activate_roster(coordinator, 3)
+    body = BODY | {"snapshot": pinned_id.hex(), "output": "pooled"}
+    assert coordinator.submit(build_admit_command(coordinator, body)).refusal.code == STALE_SCHEMA
+    document = json.loads(
+        expand_document(coordinator.read_document(request_release(coordinator, body)))
+    )
+    assert document["roster"] == coordinator.dataset.roster_id.hex()
+    assert [site["snapshot"] for site in document["sites"]] == ["s0"] * 3

@@ -1,0 +1,85 @@
+"""Analysts and an administrator who cancel requests, and the checks of what they are told."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from math import inf
+
+from stickystats.coordinator.state.commands import CancelRelease, SetToken
+from tests.simulation.fixtures import ADMINISTRATOR
+from tests.simulation.scheduler import require
+
+
+@dataclass(eq=False)
+class Cancellation:
+    analyst: str  # Who cancels, or whose token is revoked.
+    release_id: bytes | None  # None for a revocation.
+    end_ms: float = inf  # When it was confirmed.
+
+
+def may_be_cancelled(world, analyst, release_id, start_ms):
+    """Return whether a request of `analyst` from `start_ms` on can have been cancelled.
+
+    `release_id` is None if the request got no answer.
+    """
+    return any(
+        item.analyst in (analyst, ADMINISTRATOR)
+        and (release_id is None or item.release_id in (release_id, None))
+        and item.end_ms >= start_ms
+        for item in world.cancellations
+    )
+
+
+def cancel_request(world, analyst, release_id):
+    yield world.random.expovariate(1 / world.random.choice([2, 20, 500]))
+    own_command = CancelRelease(analyst, release_id)
+    commands = [own_command, CancelRelease(ADMINISTRATOR, release_id), SetToken(analyst, None)]
+    command = world.random.choice([own_command, *commands])
+    is_revocation = isinstance(command, SetToken)
+    cancellation = Cancellation(
+        analyst if is_revocation else command.analyst, None if is_revocation else release_id
+    )
+    world.cancellations.append(cancellation)
+    node = world.random.choice(world.api_nodes or world.coordinator.nodes)
+    outcome = yield node.request(lambda coordinator, resolve: coordinator.submit(command, resolve))
+    if outcome is not None:
+        result = outcome.refusal.code if outcome.refusal else "accepted"
+        if result in ("already_decided", "forbidden"):
+            world.cancellations.remove(cancellation)
+        elif result == "accepted":
+            cancellation.end_ms = world.scheduler.now_ms
+        world.counters[f"{type(command).__name__}: {result}"] += 1
+
+
+class CancellationChecker:
+    """Follows one history of the coordinator's log, so a rollback replaces it."""
+
+    def __init__(self):
+        self._applied_submissions = set()
+        # By release id: the analysts who have cancelled, and have not sent the request again.
+        self._cancelled_analysts = defaultdict(set)
+        self._undecided_ids = set()  # Before the latest entry.
+
+    def inspect_entry(self, entry, state, unreported_sites):
+        session = state.sessions.get(getattr(entry, "origin", None))
+        outcome = session and session.outcomes.get(entry.sequence)
+        if outcome and (key := (entry.origin, entry.sequence)) not in self._applied_submissions:
+            self._applied_submissions.add(key)
+            if outcome.refusal is None:
+                self._inspect_command(entry.command, outcome, state, unreported_sites)
+        for release_id, request in state.requests.items():
+            if request.is_decided and release_id in self._undecided_ids and not request.supersedes:
+                is_cancelled = request.analyst in self._cancelled_analysts[release_id]
+                require(not is_cancelled, f"P4: {request.analyst} pays for a cancelled request")
+        self._undecided_ids = {key for key, item in state.requests.items() if not item.is_decided}
+
+    def _inspect_command(self, command, outcome, state, unreported_sites):
+        if isinstance(command, CancelRelease) and command.release_id in self._undecided_ids:
+            analysts = state.analysts if command.analyst == ADMINISTRATOR else [command.analyst]
+            self._cancelled_analysts[command.release_id].update(analysts)
+        elif isinstance(command, SetToken) and command.token_hash is None:
+            # Before the reports, a site can still prove that a lost entry decided the release.
+            if not unreported_sites and all(item.is_open for item in state.datasets.values()):
+                for release_id in self._undecided_ids:
+                    self._cancelled_analysts[release_id].add(command.name)
+        elif outcome.release_id:
+            self._cancelled_analysts[outcome.release_id].discard(command.analyst)

@@ -1,0 +1,37 @@
+"""Cancellations and revocations under the simulator's faults."""
+
+import pytest
+
+from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL, Cancellations
+from tests.simulation.runner import run_seeds
+from tests.simulation.test_simulation import run_passing_seeds
+
+
+def test_cancellations_keep_every_promise():
+    counters = run_passing_seeds(range(20), "cancellations")
+    for name in ("CancelRelease: accepted", "CancelRelease: already_decided", "refusal: cancelled"):
+        assert counters[name], name
+
+
+def cancel_decided_release(self, command):
+    if request := self._state.requests.get(command.release_id):
+        self._withdraw_request(request, CANCELLED_REFUSAL)
+
+
+def cancel_every_requester(self, request, analysts, cancel=Cancellations._cancel_requesters):
+    names = {item.analyst for item in request.active_requesters}
+    return cancel(self, request, analysts if names.isdisjoint(analysts) else names)
+
+
+@pytest.mark.parametrize(
+    ("method_name", "replacement", "expected_message"),
+    [
+        ("cancel_release", cancel_decided_release, "a cancellation aborted the decided"),
+        ("start_revocation_sweep", lambda self, analyst: None, "pays for a cancelled request"),
+        ("_cancel_requesters", cancel_every_requester, "another analyst cancelled"),
+    ],
+)
+def test_injected_bug_is_detected(monkeypatch, method_name, replacement, expected_message):
+    monkeypatch.setattr(Cancellations, method_name, replacement)
+    failures = (failure for seed in range(30) for failure in run_seeds([seed], "cancellations")[1])
+    assert any(expected_message in failure.message for failure in failures)

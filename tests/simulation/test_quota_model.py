@@ -1,0 +1,98 @@
+"""The model names exactly one payer when a rollback has lost the first decision on a draw."""
+
+from collections import Counter
+from decimal import Decimal
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.protocol.messages import Policy
+from tests.simulation.direct import create_prepare
+from tests.simulation.fixtures import PROBE_QUERIES, create_roster
+from tests.simulation.model import AttemptModel, Model
+from tests.simulation.quota_model import get_quota_bounds
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.site_model import SiteModel
+
+SITE, QUERY = "site-a", PROBE_QUERIES[0]
+
+
+def create_model(scheduler):
+    """Return a model in which `SITE` has voted yes on ben's attempt 0 and cho's attempt 1."""
+    model, roster = Model(scheduler, Counter(), "epsilon", {}), create_roster([SITE])
+    model.sites[SITE] = SiteModel(scheduler, "epsilon", Decimal(1), Policy())
+    model.record_active_roster(roster)
+    for number, analyst in enumerate(["ben", "cho"]):
+        call = replace(create_prepare(number, [QUERY]), analyst=analyst)
+        model.attempts[number] = AttemptModel(call, {SITE: "s0"}, 0, roster)
+        model.attempts[number].votes[True].add(SITE)
+    return model
+
+
+@pytest.mark.parametrize(
+    ("lost_decisions", "has_commit", "is_site_rolled_back", "new_decisions", "expected_payer"),
+    [
+        ([0], False, False, [1, 0], "cho"),
+        ([0], True, True, [1, 0], "cho"),
+        ([0], True, False, [1, 0], "ben"),
+        ([0, 1], False, True, [0], "ben"),
+        ([0, 1], False, True, [1, 0], "cho"),
+    ],
+)
+def test_new_log_orders_the_decisions_unless_a_site_has_the_lost_commit(
+    lost_decisions, has_commit, is_site_rolled_back, new_decisions, expected_payer
+):
+    model = create_model(scheduler := Scheduler())
+    backup = model.save_log_state()
+    scheduler.now_ms = 1
+    for number in lost_decisions:
+        model.check_decision(number)
+    if has_commit:
+        model.attempts[0].commit_times_ms[SITE] = scheduler.now_ms
+    model.roll_back_log_state(*backup)
+    if is_site_rolled_back:
+        model.roll_back_site(SITE, 0)
+    for number in new_decisions:
+        model.check_decision(number)
+    for attempt in model.attempts.values():
+        attempt.published_sites.add(SITE)
+    model.check_charges(SITE, model.attempts[0].get_draws(SITE))
+    for analyst in ("ben", "cho"):
+        expected = QUERY.epsilon * (analyst == expected_payer)
+        assert get_quota_bounds(model, analyst) == (expected, expected)
+
+
+@pytest.mark.parametrize("missing_condition", [None, "conflict", "decision", "commit", "rollback"])
+def test_later_attempt_may_pay_only_for_a_lost_conflicting_commit(missing_condition):
+    model = create_model(Scheduler())
+    backup, draws = model.save_log_state(), model.attempts[0].get_draws(SITE)
+    if missing_condition == "conflict":
+        model.check_decision(0)
+    else:
+        model.record_conflict(SITE, 0)
+    model.check_charges(SITE, draws)
+    if missing_condition != "decision":
+        model.check_decision(1)
+    if missing_condition != "commit":
+        model.attempts[1].commit_sites.add(SITE)
+    if missing_condition != "rollback":
+        model.roll_back_log_state(*backup)
+        model.check_charges(SITE, draws)
+    assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
+
+
+@pytest.mark.parametrize("missing_condition", [None, "refund", "commit", "rollback"])
+def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(missing_condition):
+    model = create_model(Scheduler())
+    model.check_decision(0)
+    backup = model.save_log_state()
+    if missing_condition != "refund":
+        model.attempts[0].outcomes[SITE] = False
+    model.check_decision(1)
+    if missing_condition != "commit":
+        model.attempts[1].commit_times_ms[SITE] = 0
+    if missing_condition != "rollback":
+        model.roll_back_log_state(*backup)
+    model.attempts[0].published_sites.add(SITE)  # By a successor.
+    model.check_charges(SITE, model.attempts[0].get_draws(SITE))
+    assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)

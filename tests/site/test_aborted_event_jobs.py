@@ -1,0 +1,61 @@
+"""An event job whose attempt has ended does not start its delay, which can take minutes of CPU."""
+
+import asyncio
+import threading
+from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import uvloop
+
+from stickystats.site.server import workers
+from stickystats.site.server.analyst_pool import AnalystPool
+from stickystats.site.state.commands import PrepareAttempt
+from stickystats.store.events.plan import EventPlan
+
+TIMEOUT_S = 30
+
+
+def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
+    dataset = SimpleNamespace(attempts={}, floor=1, is_closed=lambda it: it < dataset.floor)
+    machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
+    replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
+    is_delay_over, started_attempts, results = threading.Event(), [], {}
+
+    def draw_event_values(_self, tasks):
+        started_attempts.append(tasks[0].job.entry.attempt)
+        is_delay_over.wait(TIMEOUT_S)
+        return [[b"values"]]
+
+    def finish_job(job, values):
+        results[job.entry.attempt] = values
+
+    async def wait_until(condition):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not condition():
+                await asyncio.sleep(0.001)
+
+    async def run_jobs():
+        async def start_jobs(*numbers):
+            async with asyncio.TaskGroup() as draw_workers._task_group:
+                for number in numbers:
+                    entry = PrepareAttempt(0, "study", number, 0, b"", "ana", "", (), snapshot="s1")
+                    draw_workers.start_job(Mock(entry=entry, fingerprint=bytes(32)))
+
+        draw_workers = workers.DrawWorkers(replica, Mock(), None, finish_job, None, bytes(32))
+        with closing(draw_workers):
+            await start_jobs(1, 2, 3, 4, 0)  # Attempt 0 repeats a restored release.
+            await wait_until(lambda: started_attempts)
+            dataset.floor = 3
+            await start_jobs(5)
+            assert results == {2: "retry"}
+            dataset.attempts[4] = "aborted"
+            is_delay_over.set()
+            await wait_until(lambda: len(results) == 6)
+
+    monkeypatch.setattr(workers, "EVENT_SLOT_COUNT", 1)
+    monkeypatch.setattr(workers.DrawWorkers, "_draw_event_values", draw_event_values)
+    monkeypatch.setattr(AnalystPool, "run_job", AsyncMock(return_value=EventPlan([], [], [], 1)))
+    uvloop.run(run_jobs())
+    assert started_attempts == [1, 3, 0, 5]
+    assert [number for number, values in results.items() if values == "retry"] == [2, 4]
