@@ -55,6 +55,9 @@ three alternating runs; the others are single runs.
 - **Blocks.** `take` first converts its 5 million indexes to 64 bits. Filtering 32,768 at a time avoids those large
   temporary arrays, and the outliers went with them.
 
+The second copy was later removed, since it [changed the digests of 0.7.0](bugs/bug-event-stores-of-0.7.0.md). So the
+column "Windows of ranks" is the nearest to today's code.
+
 The first of the three alternating runs fell into a stall of the machine: the first version's slowest search took 2,145 ms,
 and the final one's 163 ms.
 

@@ -10,7 +10,7 @@ The offsets of the columns follow from the schema and the code, and the store's 
 
 ## Fix
 
-The manifest declares `event_layout_version`. An older or undeclared one counts as damage, and a newer one stops the
+The manifest declares `event_layout_version`. An undeclared one [is migrated](bug-event-stores-of-0.7.0.md), and a newer one stops the
 replica's boot, as a newer format does. Vocabulary files already declared a format, but no test tied it to their bytes.
 
 ## Test

@@ -46,12 +46,15 @@ class CodesColumn(msgspec.Struct, frozen=True):
     block_offsets_offset: int  # uint64[block]
 
 
-class Layout(msgspec.Struct, frozen=True, omit_defaults=True):
+class RowsLayout(msgspec.Struct, frozen=True, omit_defaults=True):
     zones_offset: int  # Zone[chunk]: see native/program.h.
     key_masks: dict[str, int]  # Per sort column, in the order of a Zone: its bits of the sort key.
     # Per scalar column, its ordinals as [chunk][plane], with the least significant plane first.
     planes_offsets: dict[str, int]
     codes_columns: dict[str, CodesColumn]
+
+
+class Layout(RowsLayout, frozen=True):
     events: EventsLayout | None = None  # If the schema has event tables.
 
 

@@ -18,7 +18,9 @@ MIN_STORE_FORMAT = 2  # build/migration.py rewrites the older formats.
 # No checksum covers the format number. Later formats start here, so that one damaged byte of an
 # existing manifest cannot name one.
 MIN_FUTURE_STORE_FORMAT = 10
-EVENT_LAYOUT_VERSION = 2  # Increase it with every change to the bytes of events/layout.py.
+# Increase it with every change to the bytes of events/layout.py, and migrate the previous one.
+EVENT_LAYOUT_VERSION = 2
+_UNDECLARED_EVENT_LAYOUT_VERSION = 1  # Version 0.7.0 wrote it.
 MANIFEST_NAME = "manifest.json"
 MAX_PART_BYTES = 64 << 20
 HASH_THREAD_COUNT = 3  # A replica of 4 cores keeps one for its requests.
@@ -34,7 +36,7 @@ class UnsupportedStore(DamagedStore):
 
 
 class MigrationPending(Exception):
-    """A store is intact, but has yet to be rewritten in STORE_FORMAT."""
+    """A store is intact, but has yet to be rewritten in the current format."""
 
     def __init__(self, message: str, size_bytes: int = 0) -> None:
         super().__init__(message)
@@ -67,6 +69,11 @@ class Manifest(msgspec.Struct, frozen=True):
     files: dict[str, StoreFile]  # Every file of the store except the manifest.
     # Whether the load enforced `schema.max_row_codes`. Versions up to 0.5.0 did not record it.
     limits_row_codes: bool = False
+    event_layout_version: int = EVENT_LAYOUT_VERSION
+
+    @property
+    def needs_migration(self) -> bool:
+        return (self.format, self.event_layout_version) != (STORE_FORMAT, EVENT_LAYOUT_VERSION)
 
 
 class _Envelope(msgspec.Struct):
@@ -83,7 +90,7 @@ class _Content(msgspec.Struct, omit_defaults=True):
     fingerprint: bytes
     files: dict[str, StoreFile]
     limits_row_codes: bool = False
-    event_layout_version: int = 0  # Only if the schema has event tables.
+    event_layout_version: int = _UNDECLARED_EVENT_LAYOUT_VERSION  # Only with event tables.
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
@@ -95,7 +102,9 @@ def encode_manifest(manifest: Manifest) -> bytes:
             manifest.fingerprint,
             manifest.files,
             manifest.limits_row_codes,
-            EVENT_LAYOUT_VERSION if manifest.schema.tables else 0,
+            manifest.event_layout_version
+            if manifest.schema.tables
+            else _UNDECLARED_EVENT_LAYOUT_VERSION,
         )
     )
     checksum = hashlib.sha256(content).hexdigest()
@@ -117,10 +126,11 @@ def decode_manifest(data: bytes) -> Manifest:
         schema = decode_schema(bytes(content.schema))
     except ValueError as error:
         raise DamagedStore(f"{MANIFEST_NAME} is malformed: {error}") from error
-    if schema.tables and (version := content.event_layout_version) != EVENT_LAYOUT_VERSION:
-        raise (UnsupportedStore if version > EVENT_LAYOUT_VERSION else DamagedStore)(
+    version = content.event_layout_version if schema.tables else EVENT_LAYOUT_VERSION
+    if version > EVENT_LAYOUT_VERSION:
+        raise UnsupportedStore(
             f"the store has event layout version {version}, and this version of stickystats reads "
-            f"version {EVENT_LAYOUT_VERSION}"
+            f"versions up to {EVENT_LAYOUT_VERSION}"
         )
     for name in content.files:
         if Path(name).name != name or name in ("", "..", MANIFEST_NAME):
@@ -132,6 +142,7 @@ def decode_manifest(data: bytes) -> Manifest:
         content.fingerprint,
         content.files,
         content.limits_row_codes,
+        version,
     )
 
 

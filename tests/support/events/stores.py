@@ -31,6 +31,16 @@ class PatientStore:
         self.store = open_store(directory)
         self.store.load()
 
+    @classmethod
+    def open(cls, directory):
+        """Return an existing store, whose patients are in the order of their positions."""
+        self = cls.__new__(cls)
+        self.store = open_store(directory)
+        self.store.load()
+        self.schema = self.store.manifest.schema
+        self.positions = list(range(self.store.manifest.row_count))
+        return self
+
     def compute_planes(self, nodes):
         outputs = {node.column_name: node for node in nodes}
         columns = [replace(node.type, name=name) for name, node in outputs.items()]

@@ -130,8 +130,6 @@ def _write_file(database: StagingDatabase, file: BinaryIO, has_mappings: bool) -
         first_indexes[system], expansion_arrays[f"codes.{system}"] = concept_count, codes
         concept_count += len(codes)
     search_arrays = build_word_index(database)
-    # A search filters millions of postings by kind, and reads this copy sequentially.
-    search_arrays["ranked_kinds"] = expansion_arrays["kinds"][search_arrays["ranked_concepts"]]
     for arrays, name, query in (
         (expansion_arrays, "descendants", _DESCENDANTS),
         (expansion_arrays, "mapped_from", f"SELECT target, source FROM ({_MAPPINGS})"),

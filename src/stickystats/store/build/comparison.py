@@ -66,17 +66,17 @@ def _hash_run(run: Run, schema: Schema) -> int:
         if column.type == "codes":
             ids = run.code_ids[column.name].take(run.get_local_ids(column.name))
             sums = np.zeros(len(ids) + 1, np.uint64)
-            np.cumsum(_mix_bits(ids.astype(np.uint64)), out=sums[1:])
+            np.cumsum(mix_bits(ids.astype(np.uint64)), out=sums[1:])
             counts = run.get_code_counts(column.name)
             stops = np.cumsum(counts)
             values = sums[stops] - sums[stops - counts]
         else:
             values = run.get_ordinals(column.name).astype(np.uint64)
-        hashes = _mix_bits(hashes + values)
+        hashes = mix_bits(hashes + values)
     return int(hashes.sum())
 
 
-def _mix_bits(values: Array) -> Array:
+def mix_bits(values: Array) -> Array:
     """A bijection of uint64 in which each input bit affects every output bit."""
     for _ in range(3):
         values = (values + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)

@@ -1,4 +1,4 @@
-"""Reading the rows of a store of format 4 (see layout.py), to check a migration."""
+"""Reading the rows of a store of format 4 (see layout.py), for a migration or its check."""
 
 from functools import partial
 
@@ -7,7 +7,7 @@ import numpy as np
 from stickystats.store.build.format_3 import PlaneBlock
 from stickystats.store.build.ordering import ZONE_DTYPE
 from stickystats.store.build.output import Array, read_array
-from stickystats.store.layout import Content, Layout, count_chunks, read_layout, read_vocabulary
+from stickystats.store.layout import Content, RowsLayout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import Manifest
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, LINE_BYTES
 
@@ -15,7 +15,7 @@ from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, LINE_BYTES
 class Format4Table:
     def __init__(self, content: Content, manifest: Manifest) -> None:
         self.read_array = partial(read_array, content)
-        self.layout = layout = read_layout(content, Layout)
+        self.layout = layout = read_layout(content, RowsLayout)
         self.schema, columns = manifest.schema, layout.codes_columns
         self.vocabularies = {
             name: read_vocabulary(content, column.text_offsets_offset, column.code_count)

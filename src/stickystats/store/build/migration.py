@@ -5,26 +5,28 @@ It is never scanned, since a scan's duration would reveal the counts that chose 
 
 import os
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 import numpy as np
 import numpy.typing as npt
+from msgspec.structs import replace
 
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.store.build.comparison import check_equal_rows
+from stickystats.store.build.event_layout_1 import rewrite_events
 from stickystats.store.build.format_2 import Format2Table
 from stickystats.store.build.format_3 import Format3Table
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import Array, StoreOutput
 from stickystats.store.build.writer import Table, write_layout, write_rows
 from stickystats.store.disk_space import extend_file, get_reserved_bytes
-from stickystats.store.layout import ROWS_NAME
+from stickystats.store.layout import ROWS_NAME, Content
 from stickystats.store.manifest import (
     MANIFEST_NAME,
-    STORE_FORMAT,
     DamagedStore,
     Manifest,
     MigrationPending,
@@ -45,6 +47,11 @@ _WORK_DIRECTORY_NAME = "migration"
 _SIZE_RATIO = 1.25  # An estimate of the new file's size over the old one's.
 _REPEAT_SIZE_RATIO = 1.02  # The layout is random, so two builds differ in size.
 _OPTIONS = LoadOptions()
+_TABLE_TYPES: dict[int, Callable[[Content, Manifest], Table]] = {
+    2: Format2Table,
+    3: Format3Table,
+    4: Format4Table,  # With events in an earlier layout.
+}
 
 
 class _AllocatedOutput(StoreOutput):
@@ -69,7 +76,7 @@ def is_unverified_rewrite(manifest: Manifest) -> bool:
 
 
 def migrate_store(directory: Path, min_size_bytes: int = 0) -> None:
-    """Bring a store to STORE_FORMAT. Raises DamagedStore or MigrationPending.
+    """Bring a store to the current format. Raises DamagedStore or MigrationPending.
 
     Replacing the manifest switches to the new file, so a crash leaves one format intact.
     `min_size_bytes` is the `size_bytes` of the previous attempt's MigrationPending.
@@ -98,10 +105,10 @@ class _Migration:
     def migrate_files(self) -> None:
         manifest = self._manifest
         self._remove_work_directory()
-        if manifest.format != STORE_FORMAT:
+        if manifest.needs_migration:
             self._work_directory.mkdir(mode=0o700)
             try:
-                manifest = self._check_new_store(self._write_new_store())
+                manifest = self._check_new_store(*self._write_new_store())
                 for name in (self._rows_name, MANIFEST_NAME):
                     (self._work_directory / name).replace(self._directory / name)
                     sync_path(self._directory)
@@ -116,35 +123,46 @@ class _Migration:
         with suppress(FileNotFoundError):
             shutil.rmtree(self._work_directory)
 
-    def _write_new_store(self) -> Table:
-        """Return the old store's table."""
+    def _write_new_store(self) -> tuple[Table, StoreOutput]:
+        """Return the old store's table, and the finished output."""
         manifest, work_directory = self._manifest, self._work_directory
         with (work_directory / self._rows_name).open("wb") as file:
             # Replicas that share a disk would otherwise all start, and all run out of space.
             extend_file(file.fileno(), work_directory, self.size_bytes)
-            table = self._read_old_table()
+            content = read_verified_file(self._directory, manifest)
+            table = self._read_old_table(content)
             while True:
                 output = _AllocatedOutput(file, work_directory, self.size_bytes)
-                size_bytes = write_layout(write_rows(table, output, ignore_progress)[0], output)
+                layout, positions = write_rows(table, output, ignore_progress)
+                if manifest.schema.tables:
+                    events = rewrite_events(content, manifest.schema, positions, output)
+                    layout = replace(layout, events=events)
+                size_bytes = write_layout(layout, output)
                 if size_bytes <= self.size_bytes:
                     break
                 self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes)
                 extend_file(file.fileno(), work_directory, self.size_bytes)
             file.truncate(size_bytes)
-        write_manifest(work_directory, manifest.schema, manifest.row_count, manifest.fingerprint)
-        return table
+        write_manifest(
+            work_directory,
+            manifest.schema,
+            manifest.row_count,
+            manifest.fingerprint,
+            manifest.limits_row_codes,
+            output.table_ranges,
+        )
+        return table, output
 
-    def _read_old_table(self) -> Table:
+    def _read_old_table(self, content: Content) -> Table:
         manifest = self._manifest
-        content = read_verified_file(self._directory, manifest)
         try:
-            return (Format2Table if manifest.format == 2 else Format3Table)(content, manifest)
+            return _TABLE_TYPES[manifest.format](content, manifest)
         except ValueError as error:  # No checksum covers the manifest's format number.
             raise DamagedStore(
                 f"{self._directory} does not have format {manifest.format}: {error}"
             ) from error
 
-    def _check_new_store(self, old_table: Table) -> Manifest:
+    def _check_new_store(self, old_table: Table, output: StoreOutput) -> Manifest:
         """Sync the new store, read it back from the device, and compare it with `old_table`."""
         for name in (self._rows_name, MANIFEST_NAME):
             sync_path(self._work_directory / name)
@@ -152,6 +170,8 @@ class _Migration:
         try:
             manifest = read_manifest(self._work_directory)
             table = Format4Table(read_verified_file(self._work_directory, manifest), manifest)
+            if not output.has_written(self._work_directory / self._rows_name):
+                raise ValueError("it differs from what was written")
             check_equal_rows(old_table, table, self._manifest.row_count, _OPTIONS.threads)
         except (DamagedStore, LookupError, ValueError) as error:
             raise MigrationPending(

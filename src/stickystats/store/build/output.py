@@ -88,12 +88,16 @@ class StoreOutput:
 
     def create_temporary_array(self, length: int, dtype: npt.DTypeLike) -> Array:
         """Return zeros; a large array is backed by an unlinked file."""
-        size_bytes = length * np.dtype(dtype).itemsize
-        if size_bytes <= self._options.memory_limit_bytes // 8:
+        if length * np.dtype(dtype).itemsize <= self._options.memory_limit_bytes // 8:
             return np.zeros(length, dtype)
+        return self.create_mapped_array(length, dtype)
+
+    def create_mapped_array(self, length: int, dtype: npt.DTypeLike) -> Array:
+        """Return zeros in an unlinked file. `length` is positive."""
+        self.has_spilled = True
         with self.create_temporary_file() as file:
             # A write to an unallocated page of a full disk would raise SIGBUS.
-            extend_file(file.fileno(), self._work_directory, size_bytes)
+            extend_file(file.fileno(), self._work_directory, length * np.dtype(dtype).itemsize)
             return np.asarray(np.memmap(file, dtype, "r+", shape=length))
 
     def map_items(

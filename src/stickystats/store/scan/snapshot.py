@@ -32,7 +32,6 @@ from stickystats.store.events.plan import EventPlan, plan_release
 from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
-    STORE_FORMAT,
     DamagedStore,
     FilePart,
     Manifest,
@@ -291,8 +290,8 @@ class Store:
 
     def _map_file(self, version: int | None, is_delayed: bool = False) -> _MappedFile:
         """Map the file again after any change, since it may have been replaced."""
-        if self.manifest.format != STORE_FORMAT:
-            raise MigrationPending(f"{self.directory} still has format {self.manifest.format}")
+        if self.manifest.needs_migration:
+            raise MigrationPending(f"{self.directory} still has an earlier version's format")
         with self._lock:
             if self._file is None or not self._file.accept_version(version):
                 path = self.directory / self._file_name

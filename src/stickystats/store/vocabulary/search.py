@@ -146,9 +146,11 @@ def _filter_by_kind(
     file: VocabularyFile, ranks: Indexes, is_allowed: npt.NDArray[np.bool_]
 ) -> Indexes:
     """`take` copies its indexes to 64 bits. In blocks, that copy stays in the CPU's cache."""
-    kinds = file.get_array("ranked_kinds")
+    kinds, concepts = file.get_array("kinds"), file.get_array("ranked_concepts")
     blocks = np.split(ranks, range(_RANKS_PER_BLOCK, len(ranks), _RANKS_PER_BLOCK))
-    return np.concatenate([block[is_allowed.take(kinds.take(block))] for block in blocks])
+    return np.concatenate(
+        [block[is_allowed.take(kinds.take(concepts.take(block)))] for block in blocks]
+    )
 
 
 def _filter_by_term(

@@ -32,7 +32,7 @@ from stickystats.site.server.storage.erasure import StoreEraser
 from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable, UnverifiedStore
 from stickystats.site.server.storage.transfer import fetch_store
 from stickystats.site.server.storage.uploads import UploadReceiver
-from stickystats.store.manifest import STORE_FORMAT, MigrationPending
+from stickystats.store.manifest import MigrationPending
 
 SYNC_INTERVAL_S = 2.0
 LISTING_LIFETIME_S = 30.0  # How long a slow verification's result waits for the next request.
@@ -193,11 +193,11 @@ class StoreSync:
 
     def _check_store(self, key: StoreKey, is_full_read: bool, is_current: bool) -> None:
         """A store whose migration fails is still intact. The next check tries again."""
-        if (manifest := self._stores.verify(key, is_full_read)).format != STORE_FORMAT:
+        if (manifest := self._stores.verify(key, is_full_read)).needs_migration:
             self.migration_statuses.setdefault(key, "the rewrite is running")
         try:
             # In the current format, this only deletes what an interrupted migration left.
-            with suppress(MigrationPending) if manifest.format == STORE_FORMAT else nullcontext():
+            with nullcontext() if manifest.needs_migration else suppress(MigrationPending):
                 self._stores.migrate(key)
         except MigrationPending as error:
             if self.migration_statuses.get(key) != str(error):

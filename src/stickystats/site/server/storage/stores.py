@@ -28,7 +28,6 @@ from stickystats.store.build.migration import is_unverified_rewrite, migrate_sto
 from stickystats.store.disk_space import check_free_space
 from stickystats.store.manifest import (
     MANIFEST_NAME,
-    STORE_FORMAT,
     DamagedStore,
     Manifest,
     MigrationPending,
@@ -211,7 +210,7 @@ class StoreDirectory:
         """Rewrite a store of an older format. Raises StoreUnavailable or MigrationPending."""
         entry = self._get_entry(key.directory_name)
         with entry.condition:
-            if entry.store is not None and entry.store.manifest.format != STORE_FORMAT:
+            if entry.store is not None and entry.store.manifest.needs_migration:
                 entry.close()
             entry.is_migration_input_damaged = False
             try:
@@ -283,7 +282,7 @@ class StoreDirectory:
             self._sync_directories()
             self.verify(key)  # Opens the store, so that its first scan does not hash it.
             if manifest.schema.tables:  # Before the rotation, as far as both stores fit.
-                with self.acquire(key) as store:
+                with suppress(MigrationPending), self.acquire(key) as store:
                     store.load()
         except DamagedStore as error:
             raise StoreUnavailable(f"the copy failed verification: {error}") from error
