@@ -180,6 +180,27 @@ def test_refusals_cost_nothing(network, client):
     assert len(network.get_ledger("site-02")) == charge_count
 
 
+@pytest.mark.parametrize(
+    "where",
+    [
+        "exists(drugs d WHERE exists(labs m WHERE m.flag = if(d.visit = 1, 'low', 'high')))",
+        "first(labs m FROM '2000-01-01' UNTIL '2000-01-01').value > 9",
+    ],
+)
+def test_forbidden_column_refuses_an_equality_and_an_order(network, client, where):
+    update_policy(network, "site-01", "--forbid", "labs.flag")
+    try:
+        with pytest.raises(Refused, match=r"forbids column labs\.flag"):
+            client.count("clinical", where=where, rho="0.1")
+        estimate = client.estimate("clinical", [{"kind": "count", "where": where, "rho": "0.1"}])
+        assert [item.detail for item in estimate.refusals] == [
+            "the steward forbids column labs.flag"
+        ]
+        client.count("clinical", where="first(labs).code = '4548-4'", rho="0.1")
+    finally:
+        update_policy(network, "site-01", "--allow", "labs.flag")
+
+
 def test_atlas_cohort_and_its_import_give_one_release(network, client, tmp_path):
     release = client.count("omop", cohort=ATLAS_DEFINITION, **EXACT)
     assert release.pooled.estimate == 2 * 6

@@ -18,7 +18,7 @@ from stickystats.query.schema.model import encode_schema, parse_schema
 from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic
-from stickystats.query.statistics.model import get_columns
+from stickystats.query.statistics.model import find_reads
 from stickystats.query.statistics.restriction import restrict_definitions
 from stickystats.query.statistics.validation import DefinitionValidator
 from stickystats.query.statistics.weight import is_heavy_release
@@ -154,7 +154,7 @@ def test_vocabulary_applies_to_a_codes_column_without_definitions():
 def test_columns_include_everything_that_a_defined_value_reads():
     where = "smoker AND exists(union(drugs, conditions) e WHERE e.visit > birth_year"
     statistic = define_statistic({"where": f"{where} AND e.period_end > e.start)"}).statistic
-    assert get_columns(statistic) == {
+    assert find_reads([statistic], SCHEMA).columns == {
         *("smoker", "birth_year", "periods"),
         *("drugs", "drugs.visit", "conditions", "conditions.visit"),
     }

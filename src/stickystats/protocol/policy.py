@@ -1,6 +1,6 @@
 """A steward's policy, checked by the site when it votes and by the coordinator for estimates."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from decimal import Decimal
 from typing import Protocol
 
@@ -15,13 +15,15 @@ BLOCKED_DETAIL = "the steward has blocked analyst"
 PURPOSE_DETAIL = "the steward requires a purpose; add one to the request"
 
 
-class Draw(Protocol):
+class ColumnReader(Protocol):
+    @property
+    def columns(self) -> Collection[str]: ...
+
+
+class Draw(ColumnReader, Protocol):
     @property
     def cost(self) -> str:
         """The amount in the unit of the budget."""
-
-    @property
-    def columns(self) -> Sequence[str]: ...
 
 
 def get_policy_fields(policy: Policy) -> dict[str, object]:
@@ -62,9 +64,8 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     if policy.is_paused:
         return Refusal("site_policy", "the steward has paused releases")
     for draw in draws if policy.forbidden_columns or policy.statistic_cap is not None else ():
-        for column in draw.columns:
-            if column in policy.forbidden_columns:
-                return Refusal("site_policy", f"the steward forbids column {column}")
+        if refusal := check_columns(policy, draw.columns):
+            return refusal
         cap = policy.statistic_cap
         # The cost epsilon**2 / 2 can exceed the largest amount that `parse_amount` accepts.
         if cap is not None and Decimal(draw.cost) > Decimal(cap):
@@ -73,8 +74,15 @@ def check_draws(policy: Policy, unit: Unit, draws: Iterable[Draw]) -> Refusal | 
     return None
 
 
+def check_columns(policy: Policy, columns: Iterable[str]) -> Refusal | None:
+    for column in columns:
+        if column in policy.forbidden_columns:
+            return Refusal("site_policy", f"the steward forbids column {column}")
+    return None
+
+
 def check_missing_inputs(
-    snapshot: str, missing_inputs: Sequence[str], draws: Iterable[Draw]
+    snapshot: str, missing_inputs: Sequence[str], draws: Iterable[ColumnReader]
 ) -> Refusal | None:
     """Refuse draws that read a table or "table.column" which the snapshot lacks."""
     for draw in draws if missing_inputs else ():

@@ -30,7 +30,7 @@ from stickystats.query.request import (
     read_expected_count,
 )
 from stickystats.query.schema.model import decode_cached_schema
-from stickystats.query.statistics.model import get_columns
+from stickystats.query.statistics.model import find_reads
 from stickystats.runtime.memory import pause_garbage_collection
 from stickystats.versions import get_required_version
 
@@ -62,6 +62,7 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     # Per statistic; see `DefinedStatistic`. Neither field affects the definitions.
     axis_indexes: tuple[tuple[int, ...], ...] = ()
     set_warnings: tuple[SetWarning, ...] = ()
+    order_columns: tuple[str, ...] = ()  # This and `columns` are as in `Reads`.
 
 
 def canonicalize_body(
@@ -153,6 +154,7 @@ def _define_request(
                 raise
             raise error from None
     statistics, definitions, axis_indexes, _ = zip(*result.statistics, strict=True)
+    reads = find_reads(statistics, schema)
     return CanonicalRequest(
         request.purpose,
         definitions,
@@ -160,11 +162,12 @@ def _define_request(
         tuple([format_cost(statistic.cost) for statistic in statistics]),
         tuple(map(read_expected_count, request.statistics)),
         sum([statistic.word_count for statistic in statistics]),
-        tuple(sorted(set().union(*map(get_columns, statistics)))),
+        tuple(sorted(reads.columns)),
         _encode_source(request),
         _count_margins(request) > 0,
         get_required_version([statistic.kind for statistic in statistics]),
         spelling_error,
         axis_indexes=axis_indexes,
         set_warnings=tuple(result.set_warnings),
+        order_columns=tuple(sorted(reads.order_columns)),
     )

@@ -15,7 +15,7 @@ import msgspec
 from stickystats.query.canonical.predicate_codec import NOT_CANONICAL
 from stickystats.query.errors import InvalidRequest, TooLarge, call_at, check_limit, prefix_error
 from stickystats.query.events import operations as ops
-from stickystats.query.events.graph import Graph
+from stickystats.query.events.graph import Graph, check_operand_count
 from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.work import check_event_work
 from stickystats.query.limits import MAX_DEFINITION_BYTES
@@ -62,17 +62,34 @@ def decode_form(encoded: bytes, graph: Graph) -> list[Node]:
 
 def decode_nodes(encoded: bytes, add_node: Callable[..., Node]) -> list[Node]:
     """Call `add_node(operation, *operands)` for each node in order, and return the outputs."""
-    _check_size(encoded)
+    form = _decode_structure(encoded)
     nodes: list[Node] = []
+    try:
+        for operation, indexes in form.nodes:
+            nodes.append(add_node(operation, *[nodes[index] for index in indexes]))
+    except InvalidRequest as error:
+        raise prefix_error("invalid event form", error) from None
+    return [nodes[index] for index in form.outputs]
+
+
+def decode_operations(encoded: bytes) -> list[tuple[ops.Operation, list[int]]]:
+    """Return each node's operation and its operands' indexes, without checking any type."""
+    return _decode_structure(encoded).nodes
+
+
+def _decode_structure(encoded: bytes) -> _Form:
+    _check_size(encoded)
     try:
         if (version := msgspec.json.decode(encoded, type=_Header).version) != FORM_VERSION:
             raise InvalidRequest(
                 f"the version is {version}, and this version of stickystats reads {FORM_VERSION}"
             )
         form = msgspec.json.decode(encoded, type=_Form)
-        for operation, indexes in form.nodes:
-            nodes.append(add_node(operation, *_get_nodes(nodes, indexes)))
-        return _get_nodes(nodes, form.outputs)
+        for node_count, (operation, indexes) in enumerate(form.nodes):
+            _check_indexes(indexes, node_count)
+            check_operand_count(operation, len(indexes))
+        _check_indexes(form.outputs, len(form.nodes))
+        return form
     except InvalidRequest as error:
         raise prefix_error("invalid event form", error) from None
     except RecursionError:
@@ -81,10 +98,9 @@ def decode_nodes(encoded: bytes, add_node: Callable[..., Node]) -> list[Node]:
         raise InvalidRequest(f"invalid event form: {error}") from None
 
 
-def _get_nodes(nodes: list[Node], indexes: list[int]) -> list[Node]:
-    if max(indexes, default=-1) >= len(nodes):
-        raise InvalidRequest(f"an index after node {len(nodes) - 1} refers to no earlier node")
-    return [nodes[index] for index in indexes]
+def _check_indexes(indexes: list[int], node_count: int) -> None:
+    if indexes and max(indexes) >= node_count:
+        raise InvalidRequest(f"an index after node {node_count - 1} refers to no earlier node")
 
 
 def _check_size(encoded: bytes) -> None:

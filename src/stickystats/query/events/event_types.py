@@ -9,7 +9,7 @@ from stickystats.query.events import limits
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import EventsType, Node
 from stickystats.query.events.value_types import (
-    are_compatible,
+    can_unite_columns,
     merge_types,
     require_calendar_date,
     require_condition,
@@ -83,9 +83,7 @@ def _infer_union(types: Sequence[EventsType]) -> EventsType:
         matches = [
             column
             for events_type in types
-            if (column := events_type.columns.get(name))
-            and column.scale == first.scale
-            and are_compatible(first, column)
+            if (column := events_type.columns.get(name)) and can_unite_columns(first, column)
         ]
         if len(matches) == len(types):
             columns[name] = merge_types(matches)

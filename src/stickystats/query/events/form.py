@@ -18,7 +18,8 @@ from stickystats.query.schema.model import Column, Schema
 class EventForm(msgspec.Struct, frozen=True):
     """`inputs` and `types` follow from `graph` and the schema, and each site verifies them.
 
-    With them, a policy check needs no graph, and a description needs no schema.
+    With them, a description needs no schema. `inputs` omits a window's equalities and the columns
+    that order events, so no check may rely on it; see reads.py.
     """
 
     inputs: tuple[str, ...]  # Sorted: patients' columns, event tables, and "table.column".

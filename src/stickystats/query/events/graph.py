@@ -43,11 +43,7 @@ class Graph:
     def add_node(self, operation: ops.Operation, *operands: Node) -> Node:
         """Raises InvalidRequest, or its subclass TooLarge."""
         self.add_steps(_STEPS_PER_NODE + len(operands))
-        if len(operands) not in operation.operand_counts or (
-            isinstance(operation, ops.Linear) and len(operands) != len(operation.coefficients)
-        ):
-            tag = operation.__struct_config__.tag
-            raise InvalidRequest(f"operation {tag!r} cannot have {len(operands)} operands")
+        check_operand_count(operation, len(operands))
         key = _sort_operands(operation, operands)
         if (node := self._nodes.get(key)) is None:
             node = self._nodes[key] = self._create_node(*key)
@@ -109,6 +105,14 @@ class Graph:
                 "a code set's digest differs from that of its expansion with this vocabulary"
             )
         return expansion
+
+
+def check_operand_count(operation: ops.Operation, count: int) -> None:
+    if count not in operation.operand_counts or (
+        isinstance(operation, ops.Linear) and count != len(operation.coefficients)
+    ):
+        tag = operation.__struct_config__.tag
+        raise InvalidRequest(f"operation {tag!r} cannot have {count} operands")
 
 
 def check_expanded_size(size: int) -> None:

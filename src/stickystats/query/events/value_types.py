@@ -84,6 +84,11 @@ def are_compatible(first: Column, second: Column) -> bool:
     return first.type == second.type != "codes" or {first.type, second.type} == {*NUMBER_TYPES}
 
 
+def can_unite_columns(first: Column, second: Column) -> bool:
+    """Return whether a union keeps a column that two of its operands declare like this."""
+    return first.scale == second.scale and are_compatible(first, second)
+
+
 def merge_types(types: Sequence[Column]) -> Column:
     """Return the narrowest type that holds every value of `types`."""
     first = types[0]

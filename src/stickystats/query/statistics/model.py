@@ -4,7 +4,7 @@ A statistic is self-contained: it can be labelled without a schema, and evaluate
 that is bound to an older schema version. The encoding is frozen by golden vectors.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import Literal
 
@@ -27,6 +27,7 @@ from stickystats.query.canonical.predicate_codec import check_ascending
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input
 from stickystats.query.events.form import EventForm
 from stickystats.query.events.nodes import is_derived_column
+from stickystats.query.events.reads import Reads, find_form_reads
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import MAX_WIDTH, ColumnType, format_units
 from stickystats.query.statistics.pooled import PooledMechanism
@@ -155,11 +156,21 @@ _ColumnReference = RangeSet | CategorySet | HasCode | ValuesAxis | EdgesAxis | M
 
 
 def get_columns(statistic: Statistic) -> set[str]:
-    """Return the names of all stored columns that the statistic reads; see `EventForm.inputs`."""
+    """Return the stored columns that the statistic reads outside `events`; see `find_reads`."""
     names = {reference.column for reference in iterate_references(statistic)}
     if statistic.events is None:
         return names
-    return {name for name in names if not is_derived_column(name)}.union(statistic.events.inputs)
+    return {name for name in names if not is_derived_column(name)}
+
+
+def find_reads(statistics: Sequence[Statistic], schema: Schema) -> Reads:
+    """Return everything in a snapshot of `schema` on which the true values can depend."""
+    columns, order_columns = set[str]().union(*map(get_columns, statistics)), set[str]()
+    for graph in {statistic.events.graph for statistic in statistics if statistic.events}:
+        reads = find_form_reads(graph, schema)
+        columns |= reads.columns
+        order_columns |= reads.order_columns
+    return Reads(frozenset(columns), frozenset(order_columns - columns))
 
 
 def list_derived_columns(statistic: Statistic) -> list[str]:

@@ -31,7 +31,7 @@ def name_statistics(
     if not forms:
         return NamedStatistics(list(statistics), {}, {})
     if schema is None:
-        used_names = set().union(*map(get_columns, statistics))
+        used_names = set().union(*map(get_columns, statistics), *[form.inputs for form in forms])
         schema = Schema("", "", tuple(Column(name, "boolean") for name in used_names))
     graph = OutlineGraph()
     outputs = list(dict.fromkeys(node for form in forms for node in graph.add_form(form)))

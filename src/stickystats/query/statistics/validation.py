@@ -30,6 +30,7 @@ from stickystats.query.statistics.model import (
     Statistic,
     check_references,
     check_statistic,
+    find_reads,
     get_columns,
     list_cases,
 )
@@ -56,6 +57,7 @@ class ValidStatistic(msgspec.Struct, gc=False):
     cell_count: int
     aggregation_work: int
     filter_work: int
+    order_columns: frozenset[str] = _NO_COLUMNS  # This and `columns` are as in `Reads`.
 
 
 class _Filter(msgspec.Struct, gc=False):
@@ -130,8 +132,8 @@ class DefinitionValidator:
         """The definitions of one release share `large_filters`. Raises InvalidRequest."""
         if has_events(definition):
             statistic = decode_statistic(definition)
-            columns = frozenset(get_columns(statistic))
-            return ValidStatistic(statistic, columns, statistic.cell_count, 0, 0)
+            columns, order_columns = find_reads([statistic], self.schema)
+            return ValidStatistic(statistic, columns, statistic.cell_count, 0, 0, order_columns)
         if len(definition) <= limits.MAX_DEFINITION_BYTES:
             try:
                 return self._validate_parts(

@@ -39,6 +39,7 @@ from stickystats.coordinator.state.registry.returning_rosters import find_active
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Refusal
+from stickystats.protocol.policy import check_columns
 from stickystats.query.events.form import list_input_names
 from stickystats.query.identity import get_release_id
 from stickystats.query.schema.code_declarations import get_request_schema
@@ -50,10 +51,10 @@ def _read_column_names(schema: bytes) -> frozenset[str]:
     return frozenset(list_input_names(decode_schema(schema)))
 
 
-def _find_missing_columns(
-    machine: CoordinatorMachine, command: Admit, request: Request
+def _find_column_refusals(
+    machine: CoordinatorMachine, command: Admit, request: Request, order_columns: Sequence[str]
 ) -> dict[str, Refusal]:
-    """Return the refusal of each site whose snapshot predates a column of the request."""
+    """Return the refusals that depend on the schema of a site's snapshot, which admission omits."""
     dataset = machine.state.datasets[request.dataset]
     record = machine.archive.get_network(request.network_snapshot_id).record
     refusals = {}
@@ -61,20 +62,22 @@ def _find_missing_columns(
         view = machine.registry.get_view(site, request.dataset)
         if view is None or snapshot not in view.snapshots:
             continue
-        version = find_snapshot_version(dataset, view, snapshot)
-        if version is None or version == record.schema_version:
+        if (version := find_snapshot_version(dataset, view, snapshot)) is None:
             continue
-        if names := set(command.columns or ()) - _read_column_names(dataset.schemas[version - 1]):
+        stored_names = _read_column_names(dataset.schemas[version - 1])
+        if names := set(command.columns or ()) - stored_names:
             detail = f"unknown column {min(names)!r}: the site's snapshot has an older schema"
             refusals[site] = Refusal("site_policy", detail)
+        elif refusal := check_columns(view.policy, sorted(stored_names & {*order_columns})):
+            refusals[site] = refusal
     return refusals
 
 
 def _find_policy_refusals(
-    machine: CoordinatorMachine, command: Admit, request: Request
+    machine: CoordinatorMachine, command: Admit, request: Request, order_columns: Sequence[str]
 ) -> list[Refusal]:
     sites_by_refusal: dict[Refusal, list[str]] = defaultdict(list)
-    refusals = _find_missing_columns(machine, command, request)
+    refusals = _find_column_refusals(machine, command, request, order_columns)
     refusals |= machine.admission.policies.find_refusals(command, request)
     for site, refusal in refusals.items():
         sites_by_refusal[refusal].append(site)
@@ -114,6 +117,7 @@ def create_estimate(
     command: Admit,
     statistic_ids: Sequence[bytes],
     forecasts: Sequence[Forecast],
+    order_columns: Sequence[str] = (),
 ) -> bodies.Estimate:
     """Return the body of an estimate. Changes nothing."""
     admission, network_id = machine.admission, machine.admission.checks.resolve_network(command)
@@ -145,7 +149,7 @@ def create_estimate(
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
                 refusals += _find_admission_refusals(machine, command, request, demand)
-            refusals += _find_policy_refusals(machine, command, request)
+            refusals += _find_policy_refusals(machine, command, request, order_columns)
     return {
         "id": release_id.hex(),
         "snapshot": network_id.hex(),
@@ -213,7 +217,9 @@ class EstimateHandlers:
             if not machine.admission.checks.is_stale(
                 command, machine.admission.checks.resolve_network(command)
             ):
-                estimate = create_estimate(machine, command, canonical.statistic_ids, forecasts)
+                estimate = create_estimate(
+                    machine, command, canonical.statistic_ids, forecasts, canonical.order_columns
+                )
                 estimate["more_precise"] = await self._find_precise_answer(
                     caller.name, canonical, bytes.fromhex(estimate["snapshot"]), estimate["saved"]
                 )

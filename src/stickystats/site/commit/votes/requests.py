@@ -83,12 +83,12 @@ class RequestValidator:
                 statistics.append(statistic := result.statistic)
                 if statistic.cost is not cost:
                     cost, charge = statistic.cost, _format_charge(statistic.cost, dataset.unit)
-                columns = tuple(sorted(result.columns))
+                columns = tuple(sorted(result.columns | result.order_columns))
                 draws.append(RequestedDraw(draw_id, definition, charge, columns))
         except (InvalidRequest, *DECODE_ERRORS) as error:
             return PrepareAttempt(*header, *requester, refusal=create_refusal(error)), []
         missing_inputs = dataset.snapshots[snapshot].missing_inputs
-        if table_refusal := check_missing_inputs(snapshot, missing_inputs, draws):
+        if table_refusal := check_missing_inputs(snapshot, missing_inputs, results):
             return PrepareAttempt(*header, *requester, refusal=table_refusal), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
         is_clock_behind = call.time_ms - time_ms > MAX_CLOCK_SKEW_MS

@@ -1,0 +1,115 @@
+"""The stored columns on which a form's outputs can depend.
+
+`EventForm.inputs` is frozen with the identity, and omits some. This list follows from the graph
+alone, and needs no vocabulary, so a site computes it before it checks its policy.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple, assert_never
+
+from stickystats.query.events import operations as ops
+from stickystats.query.events.codec import decode_operations
+from stickystats.query.events.value_types import can_unite_columns
+from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
+from stickystats.query.schema.model import Column, Schema
+
+_NO_NAMES: frozenset[str] = frozenset()
+_NO_COLUMNS: Mapping[str, Column] = {}
+_Nodes = list[tuple[ops.Operation, list[int]]]
+
+
+class Reads(NamedTuple):
+    """Each name is a patients' column, an event table with its dates, or "table.column"."""
+
+    columns: frozenset[str]  # A snapshot must have these.
+    # These only break ties in `first` and `last`. One that a snapshot lacks breaks no tie.
+    order_columns: frozenset[str] = _NO_NAMES
+
+
+def find_form_reads(graph: bytes, schema: Schema) -> Reads:
+    """`graph` may be untrusted. The result is complete if `bind_statistics` accepts it.
+
+    Raises InvalidRequest.
+    """
+    nodes = decode_operations(graph)
+    columns = set[str]()
+    order_columns = set[str]()
+    event_columns, fields = _describe_nodes(nodes, schema)
+    # Per events node, the columns that its users read, and those that they order by.
+    read_names, order_names = [_NO_NAMES] * len(nodes), [_NO_NAMES] * len(nodes)
+    for index in reversed(range(len(nodes))):
+        operation, operands = nodes[index]
+        names, ordering = read_names[index], order_names[index]
+        match operation:
+            case ops.PatientColumn(name):
+                columns.add(name)
+            case ops.Table(table):
+                columns.update([table, *[f"{table}.{name}" for name in names]])
+                order_columns.update([f"{table}.{name}" for name in ordering])
+            case ops.Filter() | ops.SetDates():
+                names = names.union(*[fields[operand] for operand in operands[1:]])
+            case ops.Window():
+                bounds = [nodes[operand][0] for operand in operands[1:]]
+                names = names.union([it.column for it in bounds if isinstance(it, ops.Bound)])
+            case ops.First() | ops.Last():
+                last_name = max(names | ordering, default="")
+                ordering = ordering.union([it for it in event_columns[index] if it < last_name])
+            case ops.Aggregate(_, name):
+                names = frozenset([name])
+            case ops.Union() | ops.Eras() | ops.Count() | ops.Field() | ops.Bound():
+                pass
+            case ops.Scalar() | ops.Linear() | ops.Product() | ops.Quotient() | ops.Year():
+                continue
+            case ops.Least() | ops.Greatest() | ops.If() | ops.Equal() | ops.And() | ops.Or():
+                continue
+            case ops.InRanges() | ops.InValues() | ops.HasCode() | ops.CodeSet():
+                continue
+            case _:
+                assert_never(operation)
+        if schema.observation_periods and not names.isdisjoint(PERIOD_COLUMNS):
+            columns.add(schema.observation_periods)
+        names = names.difference(DATE_COLUMNS, PERIOD_COLUMNS)
+        for source in operands if isinstance(operation, ops.Union) else operands[:1]:
+            read_names[source] |= names
+            order_names[source] |= ordering
+    return Reads(frozenset(columns), frozenset(order_columns - columns))
+
+
+def _describe_nodes(
+    nodes: _Nodes, schema: Schema
+) -> tuple[list[Mapping[str, Column]], list[frozenset[str]]]:
+    """Return, per node, its events' columns without dates, and those of the current event in it."""
+    tables = {
+        table.name: {it.name: it for it in table.columns if it.name not in DATE_COLUMNS}
+        for table in schema.tables
+    }
+    event_columns: list[Mapping[str, Column]] = []
+    fields: list[frozenset[str]] = []
+    for operation, operands in nodes:
+        columns, names = _NO_COLUMNS, _NO_NAMES
+        if isinstance(operation, ops.Table):
+            columns = tables.get(operation.name, _NO_COLUMNS)
+        elif isinstance(operation, ops.Union):
+            columns = _intersect_columns([event_columns[operand] for operand in operands])
+        elif isinstance(operation, ops.Filter | ops.SetDates):
+            columns = event_columns[operands[0]]
+        elif isinstance(operation, ops.Field):
+            names = frozenset([operation.name])
+        else:
+            if isinstance(operation, ops.Window | ops.First | ops.Last):
+                columns = event_columns[operands[0]]
+            names = names.union(*[fields[operand] for operand in operands])
+        event_columns.append(columns)
+        fields.append(names)
+    return event_columns, fields
+
+
+def _intersect_columns(operands: list[Mapping[str, Column]]) -> Mapping[str, Column]:
+    columns, *others = {id(item): item for item in operands}.values()
+    for other in others:
+        columns = {
+            name: column
+            for name, column in columns.items()
+            if name in other and can_unite_columns(column, other[name])
+        }
+    return columns
