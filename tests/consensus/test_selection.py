@@ -250,6 +250,7 @@ def test_preferred_replica_leads_after_a_restart_in_which_it_starts_last():
     cluster, leader = start_loaded_group()
     for name in cluster.nodes:
         cluster.crash(name)
+    cluster.run_for(5)  # No message of a stopped process reaches a new one.
     for name in (*get_followers(cluster, leader), leader):
         cluster.start(name)
         cluster.run_for(1000)

@@ -21,6 +21,7 @@ import msgspec
 
 from stickystats.coordinator.state.numbering import create_incarnation_entry
 from stickystats.protocol.messages import COORDINATOR_GROUP, encode
+from stickystats.versions import RULES_VERSION
 from tests.simulation.replay import Replayer
 
 # Runs in the old checkout. It prints each group's commands, with the records that each wrote and
@@ -57,7 +58,7 @@ def compare_log(name: str, entries: list, checkpoint_count: int = 6) -> Iterator
                     yield f"record {key[:1]}", f"entry {index}: {old!r:.300} became {new!r:.300}"
         if name == COORDINATOR_GROUP:
             term = replayer.application.machine.state.incarnation_term + 1
-            replayer.apply_command(encode(create_incarnation_entry(term, 0, b"")))
+            replayer.apply_command(encode(create_incarnation_entry(term, 0, b"", RULES_VERSION)))
         elif not any(b'"source_hosts"' in state for *_, state in entries):
             # Checkpoints up to 0.3.0 lack this field, and their entries equal those of 0.4.0, which
             # fill it. No entry's result depends on it, and new source reports supersede it.

@@ -13,7 +13,7 @@ from stickystats.protocol.signed_values import InvalidReply
 from stickystats.query.identity import get_network_snapshot_id, get_release_id, get_statistic_id
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
-from stickystats.versions import BASE_PROTOCOL_VERSION
+from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.simulation import fixtures
 from tests.simulation.attempt_calls import Prepare, join_calls, split_answer
 from tests.simulation.fixtures import DATASET
@@ -35,7 +35,7 @@ class DirectGroup:
     """A leader whose proposals apply at the next `flush`."""
 
     term, leader_name, is_trusted, peer_names = 1, "leader", True, ()
-    protocol_version = BASE_PROTOCOL_VERSION
+    protocol_version = MAX_PROTOCOL_VERSION
 
     def __init__(self, create_application):
         self.records = MemoryRecords()

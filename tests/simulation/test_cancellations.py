@@ -4,7 +4,7 @@ import pytest
 
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL, Cancellations
 from tests.simulation.runner import run_seeds
-from tests.simulation.test_simulation import run_passing_seeds
+from tests.simulation.test_simulation import MAX_SEARCHED_SEEDS, run_passing_seeds
 
 
 def test_cancellations_keep_every_promise():
@@ -13,9 +13,10 @@ def test_cancellations_keep_every_promise():
         assert counters[name], name
 
 
-def cancel_decided_release(self, command):
-    if request := self._state.requests.get(command.release_id):
-        self._withdraw_request(request, CANCELLED_REFUSAL)
+def cancel_decided_release(self, command, cancel=Cancellations.cancel_release):
+    if (request := self._state.requests.get(command.release_id)) and request.is_decided:
+        return self._withdraw_request(request, CANCELLED_REFUSAL)
+    return cancel(self, command)
 
 
 def cancel_every_requester(self, request, analysts, cancel=Cancellations._cancel_requesters):
@@ -33,5 +34,6 @@ def cancel_every_requester(self, request, analysts, cancel=Cancellations._cancel
 )
 def test_injected_bug_is_detected(monkeypatch, method_name, replacement, expected_message):
     monkeypatch.setattr(Cancellations, method_name, replacement)
-    failures = (failure for seed in range(30) for failure in run_seeds([seed], "cancellations")[1])
+    seeds = range(MAX_SEARCHED_SEEDS)
+    failures = (failure for seed in seeds for failure in run_seeds([seed], "cancellations")[1])
     assert any(expected_message in failure.message for failure in failures)

@@ -41,7 +41,8 @@ def get_outcome(coordinator, request):
 
 def create_event_status(coordinator, number, **view_changes):
     view = replace(coordinator.sites[CHEATER].dataset.get_view(), **view_changes)
-    return Status(1, True, 0, messages.SiteEvent(number, POSITION, {DATASET: view}))
+    event = messages.SiteEvent(number, POSITION, {DATASET: view})
+    return Status(1, True, 0, event, protocol_version=coordinator.sites[CHEATER].protocol_version)
 
 
 def test_invalid_sealed_reply_publishes_nothing_until_the_site_is_honest(coordinator):

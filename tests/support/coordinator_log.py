@@ -10,9 +10,9 @@ from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.drops.redirects import follow_analyst
-from stickystats.coordinator.state.model import RULES_VERSION
 from stickystats.protocol import messages
 from stickystats.query.schema.model import encode_schema, parse_schema
+from stickystats.versions import RULES_VERSION
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
 from tests.simulation.replay import Replayer
 

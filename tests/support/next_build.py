@@ -12,7 +12,7 @@ import venv
 from pathlib import Path
 
 import stickystats
-from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
+from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION, RULES_VERSION
 
 NEXT_PACKAGE_VERSION = "99.0.0"
 NEXT_PROTOCOL_VERSION = MAX_PROTOCOL_VERSION + 1
@@ -44,7 +44,8 @@ _EDITS = [
     (
         "versions.py",
         "}\nBASE_PROTOCOL_VERSION",
-        f'    {NEXT_PROTOCOL_VERSION}: ProtocolVersion(PACKAGE_VERSION, ("tally",)),\n@',
+        f"    {NEXT_PROTOCOL_VERSION}: "
+        f'ProtocolVersion(PACKAGE_VERSION, {RULES_VERSION}, ("tally",)),\n@',
     ),
     ("query/statistics/model.py", "Kind = Literal[", '@"tally", '),
     ("query/statistics/model.py", "_VALUES_PER_CELL = {", '@"tally": 1, '),

@@ -337,6 +337,9 @@ class Replica(Generic[A]):
     def _report_leadership_gain(self, first_index: int) -> None:
         raft = self.raft
         if raft.is_trusted and self.machine.applied_index >= first_index:
+            self.versions.propose_version()  # So that a new group starts with the latest rules.
+            if self.versions.is_proposal_pending:
+                return
             logger.info(
                 "leader of term %d", raft.term, extra={"reason": raft.election.campaign_reason}
             )

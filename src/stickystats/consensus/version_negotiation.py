@@ -31,6 +31,11 @@ class VersionNegotiation:
         self._peer_max_versions.pop(name, None)
         self.unsupported_versions.pop(name, None)
 
+    @property
+    def is_proposal_pending(self) -> bool:
+        term, version = self._proposal
+        return term == self._raft.term and version > self._machine.protocol_version
+
     def propose_version(self) -> None:
         """On the leader, append the version that every replica supports, if that is a later one."""
         raft, group_version = self._raft, self._machine.protocol_version

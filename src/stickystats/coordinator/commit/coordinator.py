@@ -31,12 +31,13 @@ from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.drops import settlement
-from stickystats.coordinator.state.model import RULES_VERSION, Outcome, Request
+from stickystats.coordinator.state.model import Outcome, Request
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol import messages
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import encode_state
+from stickystats.versions import get_rules_version
 
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 6 * 2**20
@@ -84,6 +85,7 @@ class Coordinator:
         # By site with a proposed event that is not yet applied: the history queries that await it.
         self._event_waiters: dict[str, list[Callable[[], None]]] = {}
         self._proposed_events: dict[str, int] = {}
+        self._proposed_rules_version = 0  # In this term of leadership.
         self._site_offer_versions: dict[str, int] = {}
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
@@ -215,8 +217,9 @@ class Coordinator:
         if not is_leader:
             return
         machine = self.machine
+        self._proposed_rules_version = get_rules_version(self._group.protocol_version)
         if not machine.state.is_initialized:
-            self._propose(commands.Genesis(self._genesis, RULES_VERSION))
+            self._propose(commands.Genesis(self._genesis, self._proposed_rules_version))
         self._start_incarnation(0)
         for link in self._links.values():
             link.last_acknowledgement, link.checked_revocation_ids = None, ()
@@ -327,6 +330,7 @@ class Coordinator:
         output += self._slice_caller.take_messages(self._now_ms)
         if self.driver is None or not self._has_incarnation():
             return output
+        self._adopt_rules()
         output += self._history_pages
         self._history_pages.clear()
         if self._unacknowledged:
@@ -374,6 +378,12 @@ class Coordinator:
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
 
+    def _adopt_rules(self) -> None:
+        rules_version = get_rules_version(self._group.protocol_version)
+        if rules_version > self._proposed_rules_version:
+            self._proposed_rules_version = rules_version
+            self._propose(commands.AdoptRules(rules_version))
+
     def _record_versions(self, link: Link) -> None:
         versions = {
             link.name: link.protocol_version,
@@ -418,8 +428,8 @@ class Coordinator:
                 self._start_incarnation(link.last_attempt)
 
     def _start_incarnation(self, highest_attempt: int) -> None:
-        term = self._group.term
-        self._propose(numbering.create_incarnation_entry(term, highest_attempt, self._origin))
+        fields = (self._group.term, highest_attempt, self._origin, self._proposed_rules_version)
+        self._propose(numbering.create_incarnation_entry(*fields))
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:

@@ -613,6 +613,12 @@ class RecordGroupVersion(Message, frozen=True, tag=90):
     protocol_version: int  # It decreases if the site is restored from a backup.
 
 
+class AdoptRules(Message, frozen=True, tag=130):
+    """Follows a rise of the group's protocol version during a leader's term."""
+
+    rules_version: int  # See `CoordinatorState`.
+
+
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
@@ -647,6 +653,7 @@ AnyEntry = (
     | CheckSite
     | ConfirmView
     | RecordGroupVersion
+    | AdoptRules
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts

@@ -147,6 +147,8 @@ class CoordinatorMachine:
                 self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.RecordGroupVersion():
                 self.state.protocol_versions[entry.group] = entry.protocol_version
+            case commands.AdoptRules():
+                self.state.rules_version = max(self.state.rules_version, entry.rules_version)
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
                 index_legacy_releases(self.state, self.archive)

@@ -24,7 +24,6 @@ MAX_DETAIL_LENGTH = 4000
 MAX_SITES_IN_DETAIL = 3
 MAX_REQUESTERS = 1024  # Per request.
 REQUESTER_OVERHEAD_BYTES = 128
-RULES_VERSION = 2  # See `CoordinatorState.rules_version`.
 
 QuotaLimit = int | Literal["default"] | None  # `None` is no limit.
 
@@ -335,7 +334,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
     keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
-    # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
+    # entry raises it to `get_rules_version`, so that every entry replays with its first result.
     rules_version: int = 0
     protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0

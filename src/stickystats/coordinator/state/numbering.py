@@ -8,14 +8,16 @@ reuse the numbers of the history that it lost, even before the sites have report
 
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state.commands import StartIncarnation, Submission
-from stickystats.coordinator.state.model import RULES_VERSION, CoordinatorState
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import SparseFloor
 
 COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
 
 
-def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
+def create_incarnation_entry(
+    term: int, highest_attempt: int, origin: bytes, rules_version: int
+) -> StartIncarnation:
     """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
     return StartIncarnation(
@@ -23,7 +25,7 @@ def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> 
         highest_attempt,
         step,
         keeps_legacy_charges=True,
-        rules_version=RULES_VERSION,
+        rules_version=rules_version,
         nonce=origin,
     )
 

@@ -36,8 +36,8 @@ from stickystats.site.commit.votes.delegation import (
 from stickystats.site.commit.votes.planning import PreparePlanner
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
-from stickystats.site.state.model import RULES_VERSION
 from stickystats.site.state.spending import MILLISECONDS_PER_HOUR
+from stickystats.versions import get_rules_version
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
 MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
@@ -84,6 +84,7 @@ class Participant:
         self._drafter = Drafter(group, start_job)
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = self._hour_start_ms = 0.0
+        self._proposed_rules_version = 0  # In this term of leadership.
         self._coordinators: dict[Peer, None] = {}
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._open_queries: dict[int, _OpenQuery] = {}  # By query id.
@@ -136,17 +137,24 @@ class Participant:
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
             callback(LeadershipLost())
+        self._proposed_rules_version = self.machine.state.rules_version
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
-            fields = (check_value, self._genesis, RULES_VERSION, self.may_have_lost_ledger)
+            self._proposed_rules_version = version = get_rules_version(self._group.protocol_version)
+            fields = (check_value, self._genesis, version, self.may_have_lost_ledger)
             self._propose(commands.Genesis(self._get_time_ms(), *fields, self.join_rollback_id))
-        elif is_leader and self.machine.state.rules_version < RULES_VERSION:
-            self._propose(commands.AdoptRules(self._get_time_ms(), RULES_VERSION))
         if is_leader:
+            self._adopt_rules()
             self._record_restore()
             for event in self.unconfirmed_events:
                 self.check_position(event.position)
             self._forwarder.announce_leadership()
+
+    def _adopt_rules(self) -> None:
+        rules_version = get_rules_version(self._group.protocol_version)
+        if rules_version > self._proposed_rules_version:
+            self._proposed_rules_version = rules_version
+            self._propose(commands.AdoptRules(self._get_time_ms(), rules_version))
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         if not is_connected:
@@ -170,6 +178,7 @@ class Participant:
     def flush(self) -> list[tuple[Peer, bytes]]:
         self.checks.inline_check_count = 0
         if self._responder is not None:
+            self._adopt_rules()
             self._responder.flush()
             if self._now_ms - self._hour_start_ms >= MILLISECONDS_PER_HOUR:
                 self._hour_start_ms = self._now_ms

@@ -25,8 +25,6 @@ from stickystats.protocol.source_report import SourceReport
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state.transitions import AttemptState
 
-RULES_VERSION = 2  # See `SiteState.rules_version`.
-
 
 class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     as_of: str | None
@@ -241,7 +239,7 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     replacement_members: list[Member] = []  # The public keys after each `ReplaceKeys`.
     revocation_ids: list[bytes] = []  # The coordinator's, kept in case it is rolled back.
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
-    # first entry raises it to `RULES_VERSION`, so that every entry replays with its first result.
+    # entry raises it to `get_rules_version`, so that every entry replays with its first result.
     rules_version: int = 0
     is_restore_unchecked: bool = False  # From a `RecordRestore` until the coordinator answers.
     restore_term: int = 0  # The Raft term of the latest `RecordRestore`.

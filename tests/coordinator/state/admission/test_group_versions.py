@@ -8,7 +8,7 @@ from stickystats.coordinator.state.archive import Saved
 from tests.simulation.direct import HonestCoordinator
 from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES, create_admit_command
 
-OLD_VERSION, NEW_VERSION = versions.BASE_PROTOCOL_VERSION, versions.MAX_PROTOCOL_VERSION + 1
+OLD_VERSION, NEW_VERSION = versions.MAX_PROTOCOL_VERSION, versions.MAX_PROTOCOL_VERSION + 1
 
 
 @pytest.fixture
