@@ -4,6 +4,7 @@ import pytest
 
 pytest.importorskip("duckcdm")
 
+from stickystats.atlas.cohort import import_cohort
 from stickystats.atlas.domains import DEMOGRAPHIC_ATTRIBUTES, DOMAINS
 from tests.atlas.circe import compare_definition
 from tests.atlas.definitions import (
@@ -11,6 +12,7 @@ from tests.atlas.definitions import (
     build_count,
     build_definition,
     build_group,
+    build_window,
     list_supported_fields,
 )
 from tests.atlas.network import compare_release
@@ -66,6 +68,30 @@ def test_each_counted_column(domain_name, columns):
         group = build_group(build_count({domain_name: {"CodesetId": 1}}, Occurrence=occurrence))
         definitions.append(build_definition({"ObservationPeriod": {}}, AdditionalCriteria=group))
     check_definitions(definitions)
+
+
+def test_procedure_lasts_one_day_wherever_its_end_is_read():
+    procedure, period = {"ProcedureOccurrence": {}}, {"ObservationPeriod": {}}
+    from_end = build_group(build_count(procedure, StartWindow=build_window(0, 0, UseIndexEnd=True)))
+    dates = {"OccurrenceEndDate": {"Op": "lt", "Value": "2015-01-01"}}
+    adjustment = {"StartWith": "END_DATE", "EndWith": "END_DATE"}
+    ends = {"Type": 0, "Count": 3, "IsDistinct": True, "CountColumn": "END_DATE"}
+    cases = [
+        (procedure, build_group(Groups=[from_end])),
+        (procedure, build_group(DemographicCriteriaList=[dates])),
+        ({"ProcedureOccurrence": {"CorrelatedCriteria": from_end}}, None),
+        ({"ProcedureOccurrence": {"DateAdjustment": adjustment}}, None),
+        (procedure, build_group(build_count(procedure, EndWindow=build_window(1, 1)))),
+        (period, build_group(build_count(procedure, Occurrence=ends))),
+    ]
+    definitions = [
+        build_definition(criterion, AdditionalCriteria=group, EndStrategy=ONE_DAY)
+        for criterion, group in cases
+    ]
+    strategy = {"DateOffset": {"DateField": "EndDate", "Offset": 0}}
+    check_definitions([*definitions, build_definition(procedure, EndStrategy=strategy)])
+    # Any other definition keeps the text, and so the identity, that it had in 0.7.0.
+    assert import_cohort(build_definition(procedure))["define"]["criterion1"].isidentifier()
 
 
 def test_random_definitions():

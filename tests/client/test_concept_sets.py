@@ -383,15 +383,15 @@ def test_incomplete_hierarchy_is_refused(tmp_path):
     assert Vocabulary(tmp_path).find_descendants([1]) == {2}
 
 
-@pytest.mark.parametrize("text", ["4000000", "4000000.0", "4e+06"])
+@pytest.mark.parametrize("text", ["4000000", "4000000.0", "4.000000e+06"])
 def test_vocabulary_reads_an_id_that_was_written_as_a_float(tmp_path, text):
     lines = [TABLES["concept_ancestor"][0], f"{text},2147483647.0", ""]
     write_csv(tmp_path, "\n".join(lines), "concept_ancestor.csv")
     assert Vocabulary(tmp_path).find_descendants([4_000_000]) == {2**31 - 1}
 
 
-@pytest.mark.parametrize("text", ["4.5", "4.59E+07", "3e+09", "nan", "x"])
+@pytest.mark.parametrize("text", ["4.5", "4.59E+07", "4e+06", "3000000000", "nan", "x"])
 def test_vocabulary_names_the_column_of_an_invalid_id(tmp_path, text):
     write_csv(tmp_path, f"{TABLES['concept_ancestor'][0]}\n{text},1\n", "concept_ancestor.csv")
-    with pytest.raises(ValueError, match=r"concept_ancestor\.csv, column 'ancestor_concept_id'"):
+    with pytest.raises(ValueError, match=r"ancestor\.csv, row 1 .*column 'ancestor_concept_id'"):
         Vocabulary(tmp_path).find_descendants([1])

@@ -11,6 +11,7 @@ from stickystats.atlas.code_sets import CodeSetCollector
 from stickystats.atlas.criteria import (
     CriteriaTranslator,
     format_period,
+    reads_index_end,
     select_events,
     shift_date,
     translate_items,
@@ -61,14 +62,19 @@ def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 
 
 def _define_entries(cohort: model.Cohort, translator: CriteriaTranslator) -> str:
-    text = call_at("PrimaryCriteria", partial(_select_primary, translator), cohort.primary_criteria)
+    groups = [rule.expression for rule in cohort.inclusion_rules]
+    offset = cohort.end_strategy.date_offset if cohort.end_strategy else None
+    reads_end = any(map(reads_index_end, [cohort.additional_criteria, *groups])) or (
+        offset is not None and offset.date_field != "StartDate"
+    )
+    select_primary = partial(_select_primary, translator, reads_end)
+    text = call_at("PrimaryCriteria", select_primary, cohort.primary_criteria)
     events = translator.add_definition("primary_events", text)
     # Without AdditionalCriteria, Circe ignores QualifiedLimit. An empty group counts as present.
     if group := cohort.additional_criteria:
         condition = call_at("AdditionalCriteria", translator.translate_group, group)
         text = _limit_events(select_events(events, [condition]), cohort.qualified_limit)
         events = translator.add_definition("qualified_events", text)
-    groups = [rule.expression for rule in cohort.inclusion_rules]
     conditions = translate_items("InclusionRules", translator.translate_group, groups)
     for number, condition in enumerate(conditions, start=1):
         events = translator.add_definition(
@@ -77,8 +83,11 @@ def _define_entries(cohort: model.Cohort, translator: CriteriaTranslator) -> str
     return translator.add_definition("entries", _limit_events(events, cohort.expression_limit))
 
 
-def _select_primary(translator: CriteriaTranslator, primary: model.PrimaryCriteria) -> str:
-    names = translate_items("CriteriaList", translator.define_criterion, primary.criteria_list)
+def _select_primary(
+    translator: CriteriaTranslator, reads_end: bool, primary: model.PrimaryCriteria
+) -> str:
+    define_criterion = partial(translator.define_criterion, reads_end=reads_end)
+    names = translate_items("CriteriaList", define_criterion, primary.criteria_list)
     limit, window = primary.primary_criteria_limit, primary.observation_window
     if limit.type != "All" and len(set(map(_has_user_defined_start, primary.criteria_list))) > 1:
         raise InvalidRequest(

@@ -37,9 +37,13 @@ class CriteriaTranslator:
         self.definitions[name] = text
         return name
 
-    def define_criterion(self, criterion: model.Criterion) -> str:
-        """Return the name of a definition of the criterion's events."""
-        text = call_at(next(iter(criterion)), self._translate_criterion, criterion)
+    def define_criterion(self, criterion: model.Criterion, reads_end: bool = False) -> str:
+        """Return the name of a definition of the criterion's events.
+
+        `reads_end` is whether the caller reads their ends.
+        """
+        translate = partial(self._translate_criterion, reads_end=reads_end)
+        text = call_at(next(iter(criterion)), translate, criterion)
         name = self._criterion_names.setdefault(text, f"criterion{len(self._criterion_names) + 1}")
         return self.add_definition(name, text)
 
@@ -64,11 +68,16 @@ class CriteriaTranslator:
         total = " + ".join([f"if({term}, 1, 0)" for term in terms])
         return f"{total} {'>=' if group.type == 'AT_LEAST' else '<='} {group.count}"
 
-    def _translate_criterion(self, criterion: model.Criterion) -> str:
+    def _translate_criterion(self, criterion: model.Criterion, reads_end: bool) -> str:
         domain = _get_domain(criterion)
         names = [*domain.selectors, *domain.filters, *domain.options, "CorrelatedCriteria"]
         fields = read_object(next(iter(criterion.values())), "the criterion", names)
-        events = select_events(domain.table, self._translate_attributes(domain.selectors, fields))
+        group = _read_option(fields, "CorrelatedCriteria", model.Group)
+        reads_end = reads_end or reads_index_end(group) or bool(fields.get("DateAdjustment"))
+        # Circe ignores procedure_end_date.
+        end = "e.start + 1" if reads_end and domain.table == "procedure_occurrence" else ""
+        selectors = self._translate_attributes(domain.selectors, fields)
+        events = select_events(domain.table, selectors, end=end)
         conditions = self._translate_attributes(domain.filters, fields)
         if _read_option(fields, "First", bool):
             events = f"first({events})"
@@ -79,9 +88,7 @@ class CriteriaTranslator:
         dates = call_at("UserDefinedPeriod", format_period, period)
         conditions += [f"{date} BETWEEN e.start AND e.end" for date in dates if date]
         events = select_events(events, conditions, *dates)
-        if (
-            group := _read_option(fields, "CorrelatedCriteria", model.Group)
-        ) and not group.is_empty:
+        if group and not group.is_empty:
             condition = call_at("CorrelatedCriteria", self.translate_group, group)
             events = select_events(events, ["e.period_start IS NOT NULL", condition])
         return events
@@ -101,10 +108,15 @@ class CriteriaTranslator:
         return " AND ".join(self._translate_attributes(DEMOGRAPHIC_ATTRIBUTES, fields)) or "TRUE"
 
     def _translate_count(self, criterion: model.CorrelatedCriterion) -> str:
-        events = call_at("Criteria", self.define_criterion, criterion.criteria)
-        if bounds := _list_window_bounds(criterion):
+        occurrence, bounds = criterion.occurrence, _list_window_bounds(criterion)
+        reads_end = any(bound.startswith("x.end") for bound in bounds) or bool(
+            occurrence.is_distinct and occurrence.count_column == "END_DATE"
+        )
+        define_criterion = partial(self.define_criterion, reads_end=reads_end)
+        events = call_at("Criteria", define_criterion, criterion.criteria)
+        if bounds:
             events += f" x WHERE {' AND '.join(bounds)}"
-        occurrence, count = criterion.occurrence, f"count({events})"
+        count = f"count({events})"
         if occurrence.is_distinct:
             column = _get_counted_column(occurrence.count_column, _get_domain(criterion.criteria))
             count = f"count_distinct(({events}).{column})"
@@ -116,6 +128,14 @@ def translate_items(
 ) -> list[str]:
     """Translate the items of the array `field`. An error names the item's index."""
     return [call_at(f"{field}[{index}]", translate, item) for index, item in enumerate(items)]
+
+
+def reads_index_end(group: model.Group | None) -> bool:
+    return group is not None and (
+        any("e.end" in bound for it in group.criteria_list for bound in _list_window_bounds(it))
+        or any(it.get("OccurrenceEndDate") for it in group.demographic_criteria_list)
+        or any(map(reads_index_end, group.groups))
+    )
 
 
 def select_events(events: str, conditions: Sequence[str], start: str = "", end: str = "") -> str:

@@ -3,6 +3,7 @@
 Results equal Circe's only if a load applies these rules:
 
 - A missing end is the start plus `days_supply`, if the event has that, or else plus one day.
+  An observation period has no default end.
 - A missing `code` is concept 0.
 - `visit` is the rank of `visit_occurrence_id` among the person's own. Every table has the column,
   so that a union keeps it, and it is null where it has no source.
@@ -54,6 +55,8 @@ def _map_visit(prefix: str) -> dict[str, str]:
     return _map_dates(prefix) | _map_record(prefix) | care_site
 
 
+PERIOD_TABLE = "observation_period"
+PROCEDURE_END_FIELD = "procedure_end_date"  # The CDM 5.3 lacks it.
 PLAN_COLUMNS = tuple(
     name + suffix
     for name in ("payer", "plan", "sponsor", "stop_reason")
@@ -116,12 +119,10 @@ CDM_TABLES = {
         | _map_concepts("qualifier", "unit", value_code="value_as")
         | _map_numbers(value="value_as_number")
     ),
-    "observation_period": CdmTable(
-        _map_dates("observation_period") | _map_concepts(type="period_type")
-    ),
+    PERIOD_TABLE: CdmTable(_map_dates("observation_period") | _map_concepts(type="period_type")),
     "payer_plan_period": CdmTable(_map_dates("payer_plan_period") | _map_concepts(*PLAN_COLUMNS)),
     "procedure_occurrence": CdmTable(
-        {"start": "procedure_date"}
+        {"start": "procedure_date", "end": PROCEDURE_END_FIELD}
         | _map_clinical_event("procedure")
         | _map_concepts("modifier")
         | _map_numbers("quantity"),
@@ -140,6 +141,7 @@ CDM_TABLES = {
 
 DECIMAL_PLACES = 4  # Circe rounds every decimal threshold to these.
 MIN_DATE, MAX_DATE = date(1921, 1, 1), date(2099, 12, 31)  # A day's index fits 16 bits.
+MIN_BIRTH_DATE = date(1850, 1, 1)
 
 _DATE = {"type": "date", "min": MIN_DATE, "max": MAX_DATE}
 _CODE = {"type": "code", "system": "omop"}
@@ -163,13 +165,16 @@ _DECLARATIONS: dict[str, dict[str, Any]] = {
 def build_omop_document() -> dict[str, Any]:
     """Return the schema with the structure of its TOML file."""
     columns: dict[str, Any] = {name: _CODE | {"type": "codes"} for name in PERSON_SOURCES}
-    columns["birth_year"] = {"type": "integer", "min": 1850, "max": MAX_DATE.year}
+    columns["birth_year"] = {"type": "integer", "min": MIN_BIRTH_DATE.year, "max": MAX_DATE.year}
+    tables = {name: _declare_table(table) for name, table in CDM_TABLES.items()}
+    for name in ("start", "end"):  # A period can start at birth, and a load omits none.
+        tables[PERIOD_TABLE][name]["min"] = MIN_BIRTH_DATE
     return {
         "dataset": "omop",
         "key": "person_id",
-        "observation_periods": "observation_period",
+        "observation_periods": PERIOD_TABLE,
         "columns": columns,
-        "events": {name: _declare_table(table) for name, table in CDM_TABLES.items()},
+        "events": tables,
     }
 
 

@@ -9,14 +9,8 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from stickystats.ingest.omop.export_files import (
-    INVALID_REASONS,
-    VOCABULARY_TABLES,
-    list_table_files,
-    parse_ids,
-    parse_texts,
-    read_fields,
-)
+from stickystats.ingest.omop.export_files import list_table_files
+from stickystats.ingest.vocabulary.tables import INVALID_REASONS, VOCABULARY_TABLES, read_fields
 from stickystats.query.errors import check_limit
 from stickystats.query.limits import MAX_CODE_PATTERNS
 from stickystats.store.options import LoadOptions
@@ -100,16 +94,14 @@ class Vocabulary:
             raise ValueError(f"the vocabulary in {self._directory} has no table {table_name}")
         schema = pa.schema(dict.fromkeys(id_names, pa.int32()))
         tables = [schema.empty_table()]
-        for path in self._files[table_name]:
-            for columns in read_fields(path, [*id_names, *conditions], (), LoadOptions()):
-                table = pa.table(columns)
-                for name, value in conditions.items():
-                    texts = pc.utf8_upper(parse_texts(table[name]))
-                    if name == "invalid_reason":
-                        texts = pc.if_else(pc.is_in(texts, pa.array(INVALID_REASONS)), texts, "")
-                    table = table.filter(pc.equal(texts, value.upper()))
-                ids = [parse_ids(table[name], path, name) for name in id_names]
-                tables.append(pa.table(ids, id_names))
+        paths = self._files[table_name]
+        for table in read_fields(table_name, paths, id_names, list(conditions), (), LoadOptions()):
+            for name, value in conditions.items():
+                texts = pc.utf8_upper(table[name])
+                if name == "invalid_reason":
+                    texts = pc.if_else(pc.is_in(texts, pa.array(INVALID_REASONS)), texts, "")
+                table = table.filter(pc.equal(texts, value.upper()))
+            tables.append(table.select(id_names))
         return pa.concat_tables(tables)
 
 

@@ -32,6 +32,11 @@ class Problem:
     # rows is no remedy, as for an ambiguous value.
     invalid_rows: npt.NDArray[np.integer] | None = field(default=None, compare=False)
 
+    def get_field_name(self) -> str:
+        """Return the name that the column has in `source`."""
+        name = self.column_name or ""
+        return self.source.get_field_name(name) if self.source else name
+
 
 def locate_problems(problems: Iterable[Problem], source: Source, batch: SourceBatch) -> None:
     """Convert each problem's row index in `batch` to a record index in `source`."""
@@ -84,7 +89,7 @@ def _format_problems(problems: list[Problem]) -> list[str]:
     for problem in problems:
         line = problem.description
         if problem.column_name is not None:
-            line = f"column {problem.column_name!r}: {line}"
+            line = f"column {problem.get_field_name()!r}: {line}"
         if source := problem.source:
             location = source.name if problem.index is None else locations[source][problem.index]
             line = f"{location}, {line}"

@@ -32,7 +32,7 @@ def describe_events(table: SortedEventTable) -> dict[str, tuple[int, str]]:
     return {
         column.name: _describe_ordinals(
             column,
-            (table.files.read_records(index)[column.name] for index in indexes),
+            (table.read_records(index)[column.name] for index in indexes),
             table.vocabularies.get(column.name, ()),
         )
         for column in table.declaration.columns

@@ -1,12 +1,12 @@
 """Opening a load's paths or query as sources."""
 
 import contextlib
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 
+from stickystats.ingest.formats.copies import check_copies
 from stickystats.ingest.formats.csv_header import HeaderHints
 from stickystats.ingest.formats.files import open_file
 from stickystats.ingest.formats.source import (
@@ -55,6 +55,8 @@ def open_inputs(
         table.name: open_files(table_paths, schema.select_table(table), options)
         for table, table_paths in paths_by_table.items()
     }
+    for name, table_sources in event_sources.items():
+        check_copies(name, table_sources)
     headers = [name for it in chain(*event_sources.values()) for name in it.column_names]
     with open_sources(paths, schema, options, work_directory, headers) as (sources, files):
         yield Inputs(sources, event_sources, files + [it for it in event_files if it not in files])
@@ -107,11 +109,6 @@ def _group_event_paths(schema: Schema, options: LoadOptions) -> dict[EventTable,
             f"event tables without a source: {', '.join(names)}; pass --events {names[0]}=PATH, "
             f"or if the export lacks the table, --missing-table {names[0]}"
         )
-    for table, table_paths in paths.items():
-        # Repeated events count, so no later check would detect a file that is read twice.
-        for path, count in Counter(map(Path.resolve, list_data_files(table_paths))).items():
-            if count > 1:
-                raise LoadError(f"--events {table.name} includes the file {path} {count} times")
     return paths
 
 

@@ -112,7 +112,7 @@ def get_partitions(key_array: pa.Array) -> npt.NDArray[np.uint8]:
 
 
 def declare_key(schema: Schema, options: LoadOptions) -> keys.KeyDeclaration:
-    default_pattern = "(?s).+" if options.is_rebinding else None
+    default_pattern = keys.ANY_KEY_PATTERN if options.is_rebinding else None
     return keys.KeyDeclaration(schema.key, options.key_pattern or default_pattern)
 
 
@@ -207,6 +207,13 @@ def may_be_rare(schema: Schema, problem: Problem) -> bool:
     return column.rare_value is not None and problem.kind == UNDECLARED_VALUE
 
 
+def list_frequent_values(problem: Problem) -> list[str] | None:
+    """Return the values of `problem` that no `rare_value` covers, or None if that is all."""
+    if problem.kind != UNDECLARED_VALUE or len(problem.value_counts) >= MAX_COUNTED_VALUES:
+        return None
+    return [value for value, count in problem.value_counts.items() if count >= MIN_PUBLIC_COUNT]
+
+
 def _accept_rare_outliers(schema: Schema, problems: ProblemLog) -> None:
     """Remove the values that `rare_outliers` covers from `problems`. They are already null."""
     limit = 2 * MIN_PUBLIC_COUNT  # A drafted range leaves out fewer than half of this at each end.
@@ -224,8 +231,8 @@ def _accept_rare_categories(schema: Schema, problems: ProblemLog) -> dict[str, i
     for column in schema.columns:
         if not (column.rare_value and (problem := problems.get((column.name, UNDECLARED_VALUE)))):
             continue
-        ((value, count),) = problem.value_counts.most_common(1)
-        if count < MIN_PUBLIC_COUNT and len(problem.value_counts) < MAX_COUNTED_VALUES:
+        ((value, _),) = problem.value_counts.most_common(1)
+        if list_frequent_values(problem) == []:
             rare_counts[column.name] = problems.pop((column.name, UNDECLARED_VALUE)).count
         else:
             problem.source = None  # The first occurrence may be of a rare value.

@@ -3,6 +3,7 @@
 A refused or failed operation raises RpcError, and an invalid argument or source ValueError.
 """
 
+import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
 from stickystats.steward.unknown_codes import add_unknown_codes
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
-from stickystats.store.options import LoadOptions, ProgressCallback
+from stickystats.store.options import LoadError, LoadOptions, ProgressCallback
 
 if TYPE_CHECKING:
     from stickystats.ingest.load import LoadReport
@@ -92,10 +93,22 @@ def publish_snapshot(
         with create_build_directory(client, Path(site_directory), dataset) as build_directory:
             store_directory = build_directory / "store"
             paths = [Path(source) for source in sources]
-            _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
-            report = add_unknown_codes(client, schema, report)
-            key = StoreKey(dataset, snapshot, report.fingerprint)
-            client.call_leader(methods.CheckPublish(key))
+
+            def build_store(options: LoadOptions) -> tuple["LoadReport", StoreKey]:
+                _, report = load_snapshot(schema, paths, store_directory, options, on_load_progress)
+                key = StoreKey(dataset, snapshot, report.fingerprint)
+                client.call_leader(methods.CheckPublish(key))
+                return add_unknown_codes(client, schema, report), key
+
+            try:
+                report, key = build_store(options)
+            except (LoadError, RpcError):
+                if not (is_rebinding and options.omop_directory):
+                    raise
+                shutil.rmtree(store_directory, ignore_errors=True)
+                report, key = build_store(
+                    msgspec.structs.replace(options, has_first_omop_ends=True)
+                )
             on_progress = on_upload_progress or (lambda *_: None)
             upload_store = partial(
                 client.upload_store, store_directory, key, status.erasure_count, on_progress

@@ -38,6 +38,9 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     limits_row_codes: bool = True  # Whether the schema's max_row_codes applies.
     # For a snapshot id that is bound: its fingerprint replaces the checks of keys and codes.
     is_rebinding: bool = False
+    # For an id that 0.7.0 bound: it ignored procedure_end_date and a days_supply outside the
+    # schema, and gave an observation period a default end.
+    has_first_omop_ends: bool = False
 
     def __post_init__(self) -> None:
         if self.inputs_file is not None and self.sql_file is None:

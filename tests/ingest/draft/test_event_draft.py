@@ -32,7 +32,7 @@ def test_many_events_of_one_patient_do_not_change_the_draft(tmp_path):
     outliers = "".join(f"2,2020-02-01,4548-4,{900 + index},secret\n" for index in range(50))
     result, _ = draft_export(tmp_path, LABS + outliers)
     assert result.stdout == draft_export(tmp_path, LABS)[0].stdout
-    assert "will fail" in result.stderr and "--invalid-events drop" in result.stderr
+    assert "will fail" in result.stderr and "--invalid null" in result.stderr
 
 
 def test_table_without_start_is_rejected(tmp_path):

@@ -43,7 +43,8 @@ def test_fingerprint_is_frozen(validate_export):
         ("labs", "1,,Z9,1", "column 'start': '' is null"),
         ("labs", "1,2020-01-01,,1", "column 'code': '' is null"),
         ("labs", "9,2020-01-01,Z9,101", "column 'value': '101' is outside"),
-        ("periods", "3,2020-01-02,2020-01-01", "2020-01-01 is before the event's start"),
+        ("labs", "NULL,2020-01-01,Z9,1", "the key 'NULL' is not in"),
+        ("periods", "9,2020-01-01,2020-01-02", "the key '9' is not in"),
     ],
 )
 def test_invalid_event_is_rejected_or_dropped(validate_export, table, line, message):
@@ -62,12 +63,61 @@ def test_invalid_event_is_rejected_or_dropped(validate_export, table, line, mess
         (append_line("periods", "1,2020-12-31,2021-01-01"), "'1' has overlapping observation"),
         (append_line("periods", "1,2010-01-01,2020-12-31"), "'1' has overlapping observation"),
         ({"labs": "id,start,code\n1,2020-01-01,A1\n"}, "missing columns: 'value'"),
-        ({"labs": "id,start,code,value\n01,2020-01-01,A1,1\n"}, "Every event of the table 'labs'"),
+        ({"labs": "id,start,code,value\n9,2020-01-01,A1,1\n"}, "Every event of the table 'labs'"),
+        (append_line("labs", "01,2020-01-01,A1,1"), "the key '01' has another format"),
+        (append_line("labs", "Patient/1,2020-01-01,A1,1"), "is a reference, not an id"),
+        (append_line("labs", "1e+05,2020-01-01,A1,1"), "has an exponent"),
+        (append_line("labs", "1,2020-01-01,A1,NULL"), "Pass --null 'value=NULL'"),
+        (append_line("periods", "3,2020-01-02,2020-01-01"), "(?s)before the event's.*No option"),
+        (append_line("periods", "3,1980-01-01,2020-01-01"), "No option omits a row of periods"),
+        (append_line("periods", "3,2020-01-01,"), "No option omits a row of periods"),
     ],
 )
 def test_drop_does_not_suppress_other_errors(validate_export, texts, message):
     with pytest.raises(LoadError, match=message):
         validate_export(texts, invalid_events="drop")
+
+
+def test_key_outside_the_pattern_is_not_dropped(validate_export):
+    options = {"invalid_events": "drop", "key_pattern": "[1-9]"}
+    with pytest.raises(LoadError, match="'01' does not match the pattern"):
+        validate_export(append_line("labs", "01,2020-01-01,A1,1"), **options)
+    texts = append_line("labs", "9,2020-01-01,A1,1\nNA,2020-01-01,A1,1\n,2020-01-01,A1,1")
+    assert validate_export(texts, **options).events["labs"].dropped_count == 3
+
+
+def test_drop_is_not_advised_for_a_value_that_can_be_null(validate_export):
+    with pytest.raises(LoadError, match="--invalid null") as error:
+        validate_export(append_line("labs", "1,2020-01-01,A1,<5"))
+    assert "--invalid-events" not in str(error.value)
+
+
+def test_rebinding_drops_what_an_earlier_version_dropped(validate_export):
+    texts = append_line("labs", "01,2020-01-01,A1,1\n1,2020-01-01,A1,NULL")
+    texts |= append_line("periods", "3,1980-01-01,2020-01-01")
+    report = validate_export(texts, invalid_events="drop", is_rebinding=True)
+    assert report.fingerprint == validate_export().fingerprint
+
+
+def test_drop_omits_only_the_values_that_are_too_frequent_to_be_rare(validate_export):
+    text = SCHEMA_TEXT.replace("100,", '100, rare_outliers = "null",')
+    text += 'flag = { type = "category", values = ["low", "other"], rare_value = "other" }'
+
+    def validate_rows(*fields):
+        texts = {"labs": "id,start,code,value,flag\n"}
+        texts["labs"] += "".join(f"1,2020-01-01,A1,{it}\n" for it in fields)
+        return validate_export(texts, parse_schema(text), invalid_events="drop")
+
+    report = validate_rows("1,low", "1,odd", *["1, void"] * 10, *["999,low"] * 20)
+    assert report.fingerprint == validate_rows("1,low", "1,other").fingerprint
+    table = report.events["labs"]
+    assert (table.dropped_count, table.rare_counts) == (30, {"flag": 1})
+
+
+def test_start_proves_the_date_order_of_the_end(validate_export):
+    expected = validate_export({"periods": "id,start,end\n1,2010-01-13,2020-02-01\n"})
+    report = validate_export({"periods": "id,start,end\n1,13/01/2010,01/02/2020\n"})
+    assert report.fingerprint == expected.fingerprint
 
 
 @pytest.mark.parametrize(

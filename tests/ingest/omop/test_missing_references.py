@@ -55,14 +55,14 @@ def test_column_of_a_missing_table_is_refused_without_charge(tmp_path):
         assert count_patients("specialty") == 1
 
 
-def test_fingerprint_distinguishes_a_missing_table_from_an_empty_one(tmp_path):
+def test_report_distinguishes_a_missing_table_from_an_empty_one(tmp_path):
     provider = {"provider": "provider_id,specialty_concept_id\n"}
     missing = validate_sources(SCHEMA, [], write_export(tmp_path / "missing", TEXTS))
     empty = validate_sources(SCHEMA, [], write_export(tmp_path / "empty", TEXTS | provider))
     assert set(missing.missing_inputs) - set(empty.missing_inputs) == {
         "procedure_occurrence.specialty"
     }
-    assert missing.fingerprint != empty.fingerprint
+    assert missing.fingerprint == empty.fingerprint  # As in 0.7.0, so that its ids rebind.
 
 
 @pytest.mark.parametrize(

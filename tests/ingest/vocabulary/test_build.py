@@ -3,6 +3,7 @@
 import pytest
 
 from stickystats.ingest.vocabulary.build import build_vocabulary
+from stickystats.query.errors import InvalidRequest
 from stickystats.store.options import LoadError
 from stickystats.store.vocabulary.blocks import open_complete_file
 from stickystats.store.vocabulary.layout import InvalidVocabulary
@@ -28,9 +29,9 @@ ATHENA_TABLES = {
 }
 
 
-def build_athena_file(directory, row_step=1):
+def build_athena_file(directory, row_step=1, **tables):
     (directory / "athena").mkdir(parents=True)
-    for name, text in ATHENA_TABLES.items():
+    for name, text in (ATHENA_TABLES | tables).items():
         header, *rows = text.replace(",", "\t").splitlines()
         (directory / "athena" / f"{name}.csv").write_text("\n".join([header, *rows[::row_step]]))
     build_vocabulary(directory / "athena", directory / "file")
@@ -64,6 +65,27 @@ def test_expansion_and_search(tmp_path):
     for text, codes in expected_codes.items():
         assert [item.code for item in search_concepts(file, text, ["omop"], "", 9)] == codes
     assert [item.code for item in find_concepts(file, ["1"], ["omop"], "children", 9)] == ["20"]
+
+
+def test_cpt_concepts_are_read_before_and_after_athenas_script(tmp_path):
+    header, row = ATHENA_TABLES["CONCEPT"].splitlines()[0], "7,{},Procedure,CPT4,10001,"
+    concepts = f"{ATHENA_TABLES['CONCEPT']}\n{row.format('Biopsy')}"
+    tables = {"CONCEPT_ANCESTOR": ATHENA_TABLES["CONCEPT_ANCESTOR"] + "\n1,7,1"}
+    expected = build_athena_file(tmp_path / "a", CONCEPT=concepts, **tables)
+    tables["CONCEPT_CPT4"] = f"{header}\n{row.format('')}"
+    file = VocabularyFile(build_athena_file(tmp_path / "b", **tables))
+    assert set(file.iterate_descendants("omop", ["1"])) == {"20", "7"}
+    path = build_athena_file(tmp_path / "c", CONCEPT=concepts, **tables)
+    assert path.read_bytes() == expected.read_bytes()
+
+
+def test_table_without_relations_is_treated_as_absent(tmp_path):
+    ancestors, mappings = list(ATHENA_TABLES.values())[1:]
+    with pytest.raises(LoadError, match=r"concept_ancestor in .* lists no ancestor"):
+        build_athena_file(tmp_path / "a", CONCEPT_ANCESTOR="\n".join(ancestors.splitlines()[:2]))
+    path = build_athena_file(tmp_path / "b", CONCEPT_RELATIONSHIP=mappings.splitlines()[0])
+    with pytest.raises(InvalidRequest, match="`mapped` needs"):
+        VocabularyFile(path).iterate_source_codes("omop", ["20"])
 
 
 @pytest.mark.parametrize(

@@ -147,7 +147,7 @@ def validate_sources(
             schema_file is None
             and dataset is not None
             and paths
-            and (paths[1:] or options.sql_file)
+            and (paths[1:] or options.sql_file or options.omop_directory)
         ):
             report = steward.validate_snapshot(
                 paths[0], dataset, paths[1:], options, timeout_s, progress.update_load

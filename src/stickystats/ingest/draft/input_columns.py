@@ -28,7 +28,7 @@ from stickystats.ingest.values.arrays import (
     is_text_type,
 )
 from stickystats.ingest.values.codes import CODE_SEPARATOR
-from stickystats.ingest.values.nulls import get_null_tokens
+from stickystats.ingest.values.nulls import SENTINEL_DATES, get_null_tokens
 from stickystats.ingest.values.summary_labels import find_summary_problems
 from stickystats.query.schema.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema.columns import MAX_VALUE_LENGTH
@@ -42,7 +42,7 @@ MIN_RANGE_VALUES = 10  # With fewer distinct numbers, a gap below 99 can be chan
 FLOAT_SCALE = 6  # More decimal places are kept only for small numbers.
 
 _UNKNOWN_VALUE = re.compile(r"(?i)unk(nown)?|missing|0+[-/.]00[-/.]0+( [0:]+)?")
-_SENTINEL_DATES = {(1753, 1, 1), (1800, 1, 1), (1899, 12, 30), (1899, 12, 31), (1900, 1, 1)}
+
 _CODE_NAME = re.compile(r"(code|icd|(^|_)dx|diag|cpt|ndc|zip)(?!.*id$)")
 _FHIR_REFERENCE = re.compile(r"urn:uuid:|(.*/)?(Patient|Encounter)/\S*\d")
 _TIME_OF_DAY = r"[ T:]+\d\d?[:.]\d\d([:.]\d\d\b.*| ?[AaPp][Mm]|)$"
@@ -317,7 +317,7 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
         has_short_year |= len(dates) > 1
         if (
             not 1 < dates[0].year <= MAX_TIMESTAMP.year
-            or dates[-1].timetuple()[:3] in _SENTINEL_DATES
+            or dates[-1].timetuple()[:3] in SENTINEL_DATES
         ):
             sentinels.append(text)
         else:
@@ -332,7 +332,7 @@ def _declare_dates(texts: list[str], options: LoadOptions) -> ColumnDraft:
         first = max(1, min(years, default=last) // 10 * 10)
         last, comment = max([*years, last]) // 10 * 10 + 19, ""
     bounds = [
-        f"min = {first:04}-01-{2 if (first, 1, 1) in _SENTINEL_DATES else 1:02}",
+        f"min = {first:04}-01-{2 if (first, 1, 1) in SENTINEL_DATES else 1:02}",
         f"max = {last:04}-12-31",
     ]
     draft = ColumnDraft(

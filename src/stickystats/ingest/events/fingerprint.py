@@ -5,14 +5,12 @@ Tables are in order of name, and columns in the order by which events sort.
 
     fingerprint = H(LABEL + the fingerprint of the patients' table + H(header per table)
                     + digest per patient, in order of the keys' UTF-8 bytes)
-    header      = H(strings([name, "missing" or "present", "name:type:scale:min:max" per column,
-                             "table.column" per missing column])
+    header      = H(strings([name, "missing" or "present", "name:type:scale:min:max" per column])
                     + strings(category values, or sorted codes that occur, or none) per column)
     digest      = H(uint32 event count per table + sorted records per table, after thinning)
 
 A record has each column's ordinal (see store/build/event_input.py), little-endian, in the fewest
-of 1, 2, 4 or 8 bytes that hold the column's null. A `visit_code` that visits.py resolves has
-the codes of the visits' table.
+of 1, 2, 4 or 8 bytes that hold the column's null.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -48,23 +46,22 @@ def hash_patients(tables: Sequence[Array], patient_count: int) -> Array:
 def combine_digests(
     row_fingerprint: bytes,
     tables: Iterable[SortedTable],
-    missing_names: Collection[str],
+    missing_tables: Collection[str],
     digests: Array,
     positions_by_key: Array,
 ) -> bytes:
     """`digests` is indexed by position."""
-    headers = b"".join(_hash_header(it, missing_names) for it in tables)
+    headers = b"".join(_hash_header(it, missing_tables) for it in tables)
     digest = sha256(LABEL + row_fingerprint + sha256(headers).digest())
     for start in range(0, len(positions_by_key), _DIGESTS_PER_UPDATE):
         digest.update(digests.take(positions_by_key[start : start + _DIGESTS_PER_UPDATE]).tobytes())
     return digest.digest()
 
 
-def _hash_header(table: SortedTable, missing_names: Collection[str]) -> bytes:
+def _hash_header(table: SortedTable, missing_tables: Collection[str]) -> bytes:
     columns = list_sort_columns(table.declaration)
     name = table.declaration.name
-    heading = [name, "missing" if name in missing_names else "present"]
+    heading = [name, "missing" if name in missing_tables else "present"]
     heading += [f"{it.name}:{it.type}:{it.scale}:{it.minimum}:{it.maximum}" for it in columns]
-    heading += [path for it in columns if (path := f"{name}.{it.name}") in missing_names]
     texts = [heading, *(table.vocabularies.get(it.name, it.values) for it in columns)]
     return sha256(b"".join(hash_strings(pa.array(it, pa.string())) for it in texts)).digest()

@@ -9,15 +9,17 @@ import numpy as np
 import pyarrow as pa
 
 from stickystats.ingest.events.checks import Violation, find_overlaps, limit_events
+from stickystats.ingest.events.dropping import check_events
 from stickystats.ingest.events.fingerprint import DIGEST_DTYPE, combine_digests, hash_patients
-from stickystats.ingest.events.partitions import choose_partitioning
+from stickystats.ingest.events.partitions import Partitioning, choose_partitioning
 from stickystats.ingest.events.patients import PatientIndex
-from stickystats.ingest.events.reading import TableReader
+from stickystats.ingest.events.reading import FrequentValues, TableReader
 from stickystats.ingest.events.sorted_table import SortedEventTable
 from stickystats.ingest.events.visits import VISIT_TABLE, resolve_visits
 from stickystats.ingest.formats.source import Source
 from stickystats.ingest.problems import InvalidSource, Problem, ProblemLog, quote_value
-from stickystats.ingest.table import NormalizedTable, declare_key
+from stickystats.ingest.table import NormalizedTable
+from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Schema
 from stickystats.store.build.memory import count_threads
 from stickystats.store.build.output import Array
@@ -66,35 +68,38 @@ def load_events(
     schema, partitioning = rows.schema, choose_partitioning(rows.row_count)
     partition_rows, partition_count = partitioning
     pa.default_memory_pool().release_unused()  # NumPy cannot reuse what Arrow has freed.
-    patients = PatientIndex(rows, positions, declare_key(schema, options))
+    patients = PatientIndex(rows, positions, options)
+
+    def create_reader(table: EventTable, stage: str, values: FrequentValues) -> TableReader:
+        directory, table_sources = work_directory / stage / table.name, sources.get(table.name, ())
+        return TableReader(schema, table, table_sources, partitioning, directory, options, values)
+
     readers = {
-        it.name: TableReader(
-            schema,
-            it,
-            sources.get(it.name, ()),
-            partitioning,
-            work_directory / "read" / it.name,
-            options,
-        )
-        for it in sorted(schema.tables, key=lambda table: table.name)
+        table.name: create_reader(table, "read", {})
+        for table in sorted(schema.tables, key=lambda table: table.name)
     }
     _read_tables(readers, sources, patients, on_progress)
-    _raise_read_problems(readers, options)
+    for name, reader in list(readers.items()):
+        if options.invalid_events == "drop" and (values := reader.find_frequent_values()):
+            for index in range(partition_count):
+                reader.files.delete_partition(index)
+            readers[name] = create_reader(reader.table, "reread", values)
+            _read_tables(readers, {name: sources[name]}, patients, on_progress)
+    check_events(schema, readers, options)
     tables = {
         name: SortedEventTable(
             reader, readers.get(VISIT_TABLE), partitioning, work_directory / "sorted" / name
         )
         for name, reader in readers.items()
     }
+    thread_count = count_threads(_list_sort_sizes_bytes(readers), options)
     results = map_in_order(
         lambda index: _finish_partition(schema, tables, index, partition_rows),
         range(partition_count),
-        count_threads(_list_sort_sizes_bytes(readers), options),
+        thread_count,
     )
-    digests = np.empty((partition_count, partition_rows), DIGEST_DTYPE)
     problems, thinned_patient_count = ProblemLog(), 0
-    for index, (partition_digests, thinned_count, violations) in enumerate(results):
-        digests[index] = partition_digests
+    for index, (thinned_count, violations) in enumerate(results):
         thinned_patient_count += thinned_count
         for item in violations:
             key = patients.get_key(index * partition_rows + item.position)
@@ -103,6 +108,7 @@ def load_events(
         on_progress(Progress("sort_events", index + 1, partition_count))
     if problems:
         raise InvalidSource(problems.values(), [])
+    digests = _hash_tables(list(tables.values()), partitioning, thread_count)
     missing_names = (tables.keys() - sources.keys()) | {
         f"{name}.{column}"
         for name, table_sources in sources.items()
@@ -112,8 +118,8 @@ def load_events(
     fingerprint = combine_digests(
         row_fingerprint,
         tables.values(),
-        missing_names,
-        digests.reshape(-1),
+        tables.keys() - sources.keys(),
+        digests,
         patients.sort_positions_by_key(),
     )
     reports = {name: _create_report(readers[name], tables[name]) for name in sources}
@@ -139,24 +145,6 @@ def _read_tables(
     on_progress(Progress("read_events", completed, completed))
 
 
-def _raise_read_problems(readers: dict[str, TableReader], options: LoadOptions) -> None:
-    problems: list[Problem] = []
-    advice = ""
-    for name, reader in readers.items():
-        problems += reader.problems.values()
-        if reader.invalid_events and options.invalid_events != "drop":
-            problems += reader.invalid_events.values()
-            advice = "To omit and count invalid events, pass --invalid-events drop."
-        elif reader.invalid_events and not (reader.problems or any(reader.files.record_counts)):
-            problems += reader.invalid_events.values()
-            advice = (
-                f"Every event of the table {name!r} is invalid. Correct its export, or pass "
-                f"--missing-table {name} instead."
-            )
-    if problems:
-        raise InvalidSource(problems, [], advice)
-
-
 def _list_sort_sizes_bytes(readers: dict[str, TableReader]) -> list[int]:
     table_sizes_bytes = [
         np.array(it.files.record_counts, np.int64)
@@ -168,8 +156,8 @@ def _list_sort_sizes_bytes(readers: dict[str, TableReader]) -> list[int]:
 
 def _finish_partition(
     schema: Schema, tables: dict[str, SortedEventTable], index: int, patient_count: int
-) -> tuple[Array, int, list[Violation]]:
-    """Return the patients' digests, the number of patients thinned, and the failed checks."""
+) -> tuple[int, list[Violation]]:
+    """Return the number of patients thinned, and the failed checks."""
     columns = {name: table.take_unsorted_columns(index) for name, table in tables.items()}
     null_ordinals = {name: table.visit_null_ordinals for name, table in tables.items()}
     violations = resolve_visits(columns, null_ordinals)
@@ -178,7 +166,25 @@ def _finish_partition(
     violations += excess_violations + find_overlaps(schema, records)
     for name, table in tables.items():
         table.files.append_records(index, records[name])
-    return hash_patients(list(records.values()), patient_count), thinned_count, violations
+    return thinned_count, violations
+
+
+def _hash_tables(
+    tables: list[SortedEventTable], partitioning: Partitioning, thread_count: int
+) -> Array:
+    """Return the digest of each position. The ordinals are final only after the last partition."""
+    partition_rows, partition_count = partitioning
+    for table in tables:
+        table.remove_unused_visit_codes()
+    results = map_in_order(
+        lambda index: hash_patients([it.read_records(index) for it in tables], partition_rows),
+        range(partition_count),
+        thread_count,
+    )
+    digests = np.empty((partition_count, partition_rows), DIGEST_DTYPE)
+    for index, partition_digests in enumerate(results):
+        digests[index] = partition_digests
+    return digests.reshape(-1)
 
 
 def _create_report(reader: TableReader, table: SortedEventTable) -> TableReport:
@@ -186,9 +192,9 @@ def _create_report(reader: TableReader, table: SortedEventTable) -> TableReport:
     return TableReport(
         table.event_count,
         reader.row_count - valid_count,
-        {f"{name} {kind}": it.count for (name, kind), it in reader.invalid_events.items()},
+        {f"{it.get_field_name()} {it.kind}": it.count for it in reader.invalid_events.values()},
         valid_count - table.event_count,
         dict(reader.invalid_counts),
-        reader.rare_counts,
+        dict(reader.rare_counts),
         table.code_counts,
     )

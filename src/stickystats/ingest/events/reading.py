@@ -2,15 +2,17 @@
 
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from stickystats.ingest.events.ends import fill_ends, find_reversed_dates
 from stickystats.ingest.events.partitions import (
     POSITION_FIELD,
     PartitionFiles,
@@ -18,28 +20,28 @@ from stickystats.ingest.events.partitions import (
     partition_batch,
 )
 from stickystats.ingest.events.patients import PatientIndex
+from stickystats.ingest.events.shared_events import EventSketches
 from stickystats.ingest.events.visits import ID_FIELD
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
 from stickystats.ingest.problems import Problem, ProblemLog, locate_problems
-from stickystats.ingest.table import accept_rare_values, may_be_rare
-from stickystats.ingest.values.arrays import ColumnTypeError
+from stickystats.ingest.table import accept_rare_values, list_frequent_values, may_be_rare
+from stickystats.ingest.values.arrays import ColumnTypeError, convert_to_text
 from stickystats.ingest.values.codes import CodeDictionary, CodeNormalizer
 from stickystats.ingest.values.columns import BYTES_PER_CACHED_VALUE, ScalarNormalizer
 from stickystats.ingest.values.conventions import infer_conventions
 from stickystats.ingest.values.parsing import Conventions
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
-from stickystats.query.schema.units import format_units
 from stickystats.store.build.memory import get_buffer_bytes
 from stickystats.store.build.output import Array
-from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
+from stickystats.store.encoding import get_ordinal_dtype
 from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.parallel import interleave_iterators, map_in_order
 
 MEMORY_BYTES_PER_READER = 512 << 20
 THREADS_PER_PARQUET_READER = 4
-END_BEFORE_START = "is before the event's start"
 
+FrequentValues = Mapping[str, list[str] | None]  # By column. None stands for all that may be rare.
 _Normalizer = ScalarNormalizer | CodeNormalizer
 
 
@@ -71,7 +73,9 @@ class TableReader:
         partitioning: Partitioning,
         directory: Path,
         options: LoadOptions,
+        frequent_values: FrequentValues | None = None,
     ) -> None:
+        """`frequent_values` is an earlier pass's result. Those values are invalid."""
         self.table = table
         self.visit_columns = sources[0].visit_columns if sources else None
         columns = tuple(it for it in table.columns if it.name not in (self.visit_columns or ()))
@@ -87,11 +91,15 @@ class TableReader:
         self.problems = ProblemLog()  # Those that stop the load in any case.
         self.invalid_events = ProblemLog()
         self.invalid_counts: Counter[str] = Counter()
-        self.rare_counts: dict[str, int] = {}
+        self.rare_counts: Counter[str] = Counter()
         # Per code column, the number of valid events with each id.
         self.code_counts: dict[str, Array] = {it: np.zeros(1, np.int64) for it in self.dictionaries}
         self._source_errors: list[str] = []  # Reader threads append to it.
-        self._normalizer_lock = threading.Lock()  # `cache` alone allows concurrent duplicates.
+        self._lock = threading.Lock()
+        self._frequent_values = frequent_values or {}
+        self._sketches = EventSketches(sources)
+        self._end_columns = sources[0].end_columns if sources else ()
+        columns = tuple({it.name: it for it in (*columns, *self._end_columns)}.values())
         self._schema = schema
         self._table_schema = schema.select_table(replace(table, columns=columns))
         self._columns = columns
@@ -117,8 +125,26 @@ class TableReader:
                 pending_bytes = 0
             yield result.row_count
         self._write_batches(pending)
+        if (pair := self._sketches.find_copy()) and not options.is_rebinding:
+            self._source_errors.append(
+                f"{pair[0].name} and {pair[1].name} have mostly the same events, and both belong "
+                f"to the table {self.table.name}; remove one, or if they are two parts, merge them "
+                "into one file"
+            )
         self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
-        self.rare_counts = accept_rare_values(self._table_schema, self.problems)
+        self.rare_counts.update(accept_rare_values(self._table_schema, self.problems))
+
+    def get_column(self, name: str) -> Column:
+        """Return the declaration under which the sources' column `name` is read."""
+        return self._table_schema.get_column(name)
+
+    def find_frequent_values(self) -> FrequentValues:
+        """Return the values that the pass kept as possibly rare, but found too often."""
+        return {
+            name: list_frequent_values(problem)
+            for (name, _), problem in self.problems.items()
+            if name and may_be_rare(self._table_schema, problem)
+        }
 
     def _write_batches(self, batches: list[pa.Array]) -> None:
         """Also empty `batches`."""
@@ -130,6 +156,8 @@ class TableReader:
         self.row_count += result.row_count
         self.invalid_counts += Counter(result.invalid_counts)
         for problem in result.problems:
+            if problem.invalid_rows is not None and not problem.count:
+                continue  # All of its values are rare.
             log = self.problems if problem.invalid_rows is None else self.invalid_events
             log.add_problems([problem])
         for name, counts in result.code_counts.items():
@@ -157,7 +185,7 @@ class TableReader:
         try:
             columns = {it: headers[it.name] for it in self._columns if it.name in headers}
             conventions = infer_conventions(source, columns, self._schema, self._options)
-            with self._normalizer_lock:
+            with self._lock:  # `cache` alone allows concurrent duplicates.
                 normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
             names = list(dict.fromkeys(headers.values()))
             for read_batch in source.defer_batches(names + self._id_fields) if names else ():
@@ -182,12 +210,12 @@ class TableReader:
             return result
         columns = self._convert_columns(task, batch, patients, result)
         if columns.keys() >= {"start", "end"}:
-            result.problems += self._find_reversed_dates(columns)
+            result.problems += fill_ends(self._table_schema, columns) if self._end_columns else []
+            result.problems += find_reversed_dates(self._table_schema, columns)
         is_valid = np.ones(result.row_count, np.bool_)
         for problem in result.problems:
-            if may_be_rare(self._table_schema, problem):
-                problem.invalid_rows = None  # The rows stay, and the total count decides.
-            elif problem.invalid_rows is not None:
+            self._select_invalid_rows(problem, task, batch)
+            if problem.invalid_rows is not None:
                 is_valid[problem.invalid_rows] = False
         locate_problems(result.problems, task.source, batch)
         if len(columns) <= len(self._columns):
@@ -197,6 +225,7 @@ class TableReader:
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)
+        self._sketches.add_events(task.source, positions, columns)
         result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
         return result
 
@@ -221,15 +250,20 @@ class TableReader:
             result.problems += problems
         return columns
 
-    def _find_reversed_dates(self, columns: dict[str, Array]) -> list[Problem]:
-        start, end = map(self._table_schema.get_column, ("start", "end"))
-        starts, ends = (np.add(columns[it.name], it.minimum, dtype=np.int64) for it in (start, end))
-        is_reversed = ends < starts
-        for column in (start, end):
-            is_reversed &= columns[column.name] != get_null_ordinal(column)
-        if not len(rows := np.flatnonzero(is_reversed)):
-            return []
-        index = int(rows[0])
-        start_text, end_text = (format_units(int(it[index]), "date", 0) for it in (starts, ends))
-        text = f"{end_text} {END_BEFORE_START}, {start_text}"
-        return [Problem("end", END_BEFORE_START, text, len(rows), index=index, invalid_rows=rows)]
+    def _select_invalid_rows(self, problem: Problem, task: _Task, batch: SourceBatch) -> None:
+        """Remove the rows that load under `rare_value` or `rare_outliers` from `problem`."""
+        name, rows = problem.column_name or "", problem.invalid_rows
+        if rows is None or not may_be_rare(self._table_schema, problem):
+            return
+        if name not in self._frequent_values:
+            problem.invalid_rows = None  # The rows stay, and the total count decides.
+        elif (values := self._frequent_values[name]) is not None:
+            texts = convert_to_text(batch.table[task.headers[name]].combine_chunks().take(rows))
+            is_frequent = pc.is_in(pc.utf8_trim_whitespace(texts), pa.array(values, pa.string()))
+            problem.invalid_rows = rows[np.asarray(is_frequent)]
+            problem.count = len(problem.invalid_rows)
+            self._add_rare_count(name, len(rows) - problem.count)
+
+    def _add_rare_count(self, name: str, count: int) -> None:
+        with self._lock:
+            self.rare_counts += Counter({name: count})

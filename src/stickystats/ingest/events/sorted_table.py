@@ -1,5 +1,6 @@
 """An event table's partitions in canonical order, with their final code ids."""
 
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -41,15 +42,12 @@ class SortedEventTable:
         visit_columns = [
             it for it in reader.table.columns if it.name in (reader.visit_columns or ())
         ]
+        self._is_visit_code_used: Array | None = None  # By ordinal among the visits' codes.
         if visit_reader and CODE_COLUMN in (reader.visit_columns or ()):
             self.vocabularies[CODE_COLUMN] = list(_sort_codes(visit_reader, "code")[0])
+            self._is_visit_code_used = np.zeros(len(self.vocabularies[CODE_COLUMN]) + 1, np.bool_)
         self.visit_null_ordinals = {it.name: self.get_null_ordinal(it) for it in visit_columns}
-        fields = [
-            (it.name, np.min_scalar_type(self.get_null_ordinal(it)).newbyteorder("<"))
-            for it in list_sort_columns(reader.table)
-        ]
-        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields])
-        self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
+        self.files = PartitionFiles(directory, self._build_dtype(), partitioning.partition_count)
         self.partition_event_counts = self.files.record_counts
 
     @property
@@ -72,17 +70,46 @@ class SortedEventTable:
 
     def sort_columns(self, columns: dict[str, Array]) -> Array:
         """Return sorted records."""
+        if self._is_visit_code_used is not None:
+            self._is_visit_code_used.put(columns[CODE_COLUMN], True)
         order = sort_events(self.declaration, columns[POSITION_FIELD], columns)
         return pack_records(columns, order, self.files.dtype)
 
+    def remove_unused_visit_codes(self) -> None:
+        """Call it once, after the last `sort_columns`. A vocabulary has only codes that occur."""
+        if self._is_visit_code_used is not None:
+            codes = compress(self.vocabularies[CODE_COLUMN], self._is_visit_code_used)
+            self.vocabularies[CODE_COLUMN] = list(codes)
+
+    def read_records(self, index: int) -> Array:
+        """Return the partition's sorted records, with their final ordinals."""
+        records, is_used = self.files.read_records(index), self._is_visit_code_used
+        if is_used is None or is_used[:-1].all():
+            return records
+        ordinals = (np.cumsum(is_used) - is_used).take(records[CODE_COLUMN])
+        dtype = self._build_dtype()
+        if dtype == records.dtype:  # NumPy copies a structured array field by field.
+            records = records.view(np.uint8).copy().view(dtype)
+        else:
+            records = records.astype(dtype)
+        records[CODE_COLUMN] = ordinals
+        return records
+
     def read_partition(self, index: int) -> EventPartition:
-        records = self.files.read_records(index)
+        records = self.read_records(index)
         columns = {column.name: records[column.name] for column in self.declaration.columns}
         first_position = np.uint32(index * self.partition_rows)
         return EventPartition(records[POSITION_FIELD] + first_position, columns)
 
     def delete_partition(self, index: int) -> None:
         self.files.delete_partition(index)
+
+    def _build_dtype(self) -> np.dtype[np.void]:
+        fields = [
+            (it.name, np.min_scalar_type(self.get_null_ordinal(it)).newbyteorder("<"))
+            for it in list_sort_columns(self.declaration)
+        ]
+        return np.dtype([(POSITION_FIELD, np.uint16), *fields])
 
 
 def _sort_codes(reader: TableReader, name: str) -> tuple[dict[str, int], Array]:

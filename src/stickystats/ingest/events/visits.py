@@ -10,11 +10,11 @@ import numpy as np
 from stickystats.ingest.events.checks import Violation
 from stickystats.ingest.events.ordering import mark_group_starts, sort_rows, split_words
 from stickystats.ingest.events.partitions import POSITION_FIELD
+from stickystats.ingest.values.ids import NULL_ID
 from stickystats.store.build.output import Array
 
 VISIT_TABLE = "visit_occurrence"
 ID_FIELD = "#visit_id"  # As int64. A source has it instead of RANK_COLUMN and CODE_COLUMN.
-NULL_ID = -(2**63)
 RANK_COLUMN, CODE_COLUMN = "visit", "visit_code"
 REPEATED_VISIT = f"has a visit_occurrence_id in several rows of the table {VISIT_TABLE}"
 TOO_MANY_VISITS = "has too many visits"

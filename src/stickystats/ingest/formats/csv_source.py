@@ -10,7 +10,8 @@ import io
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterator
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -57,6 +58,19 @@ class CsvSource(Source):
 
     def uses_decimal_point(self) -> bool:
         return self._delimiter == "," and len(self.column_names) > 1
+
+    def is_unquoted_tsv(self) -> bool:
+        """Return whether tabs separate the fields, and the quotes cannot be a writer's quoting."""
+        if self._delimiter != "\t":
+            return False
+        with suppress(OSError), self._open_stream() as stream:  # `read_batches` reports damage.
+            if not any(b'"' in block for block in iter(partial(stream.read, 1 << 20), b"")):
+                return False
+        try:
+            self._check_records()
+        except LoadError:
+            return True
+        return False
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         indexes = list(map(self.column_names.index, column_names))

@@ -38,6 +38,8 @@ class Source(abc.ABC):
     missing_columns: frozenset[str] = frozenset()  # Read as null, because the export lacks them.
     # The columns that ingest/events/visits.py resolves, or None if the source has no visit ids.
     visit_columns: frozenset[str] | None = None
+    # The columns from which ingest/events/ends.py fills missing ends, as the source has them.
+    end_columns: tuple[Column, ...] = ()
 
     @abc.abstractmethod
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
@@ -60,6 +62,10 @@ class Source(abc.ABC):
 
     def get_column_type(self, column_name: str) -> pa.DataType:
         return pa.string()
+
+    def get_field_name(self, column_name: str) -> str:
+        """Return the name by which messages and options refer to a column of the schema."""
+        return column_name
 
     def get_invalid_counts(self) -> dict[str, int]:
         """Return how many invalid values the source itself replaced with null, by their origin."""
@@ -155,6 +161,14 @@ def check_header_conflicts(sources: Collection[Source], names: Iterable[str]) ->
                 f"column {name!r} matches the headers {sorted(headers)}, whose symbols differ; "
                 "if they are one column, give it one header in every file"
             )
+
+
+def require_headers(source: Source, required_names: Iterable[str]) -> dict[str, str]:
+    """As `match_columns`, but raises LoadError."""
+    headers, errors = match_columns(source, required_names)
+    if errors:
+        raise LoadError("\n".join(errors))
+    return headers
 
 
 def match_columns(

@@ -1,34 +1,38 @@
 """Presents the files of a CDM export as sources with the columns and rules of `atlas.omop`."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from stickystats.atlas.omop import CDM_TABLES, PERSON_SOURCES
-from stickystats.ingest.events.visits import (
-    CODE_COLUMN,
-    ID_FIELD,
-    NULL_ID,
-    RANK_COLUMN,
-    VISIT_TABLE,
+from stickystats.atlas.omop import (
+    CDM_TABLES,
+    PERIOD_TABLE,
+    PERSON_SOURCES,
+    PROCEDURE_END_FIELD,
+    build_omop_schema,
 )
-from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names
-from stickystats.ingest.omop.export_files import list_table_files, open_table_file
-from stickystats.ingest.omop.references import (
-    References,
-    parse_nullable_ids,
+from stickystats.ingest.events.ends import DURATION_COLUMN
+from stickystats.ingest.events.visits import CODE_COLUMN, ID_FIELD, RANK_COLUMN, VISIT_TABLE
+from stickystats.ingest.formats.copies import check_copies
+from stickystats.ingest.formats.csv_header import HeaderHints
+from stickystats.ingest.formats.files import open_file
+from stickystats.ingest.formats.source import (
+    Source,
+    SourceBatch,
+    find_headers,
+    get_required_names,
     require_headers,
 )
-from stickystats.ingest.values.columns import MAX_CACHED_VALUES, ScalarNormalizer
+from stickystats.ingest.omop.export_files import list_table_files
+from stickystats.ingest.omop.references import References, read_ids
 from stickystats.ingest.values.conventions import infer_conventions
+from stickystats.ingest.values.ids import NULL_ID
+from stickystats.ingest.values.nulls import check_null_columns, get_null_tokens
 from stickystats.ingest.values.parsing import Conventions
 from stickystats.query.schema.model import Column, Schema
-from stickystats.store.encoding import get_null_ordinal
 from stickystats.store.options import LoadError, LoadOptions
 
 PERSON_TABLE = "person"
@@ -42,7 +46,6 @@ _FIELDS = {
     ]
 }
 _REFERENCED_TABLES = ("provider", "care_site")  # An export may lack these.
-_END_INPUTS = ("start", "end", "days_supply")
 
 
 def open_export(
@@ -70,18 +73,21 @@ def open_export(
     if absent_names := [name for name in schemas if name not in files]:
         flags = " ".join(f"--missing-table {name}" for name in absent_names)
         raise LoadError(f"{directory} lacks tables of the schema; export them, or pass {flags}")
-    sources = {
-        name: [open_table_file(path, ["person_id", f"{name}_id"], options) for path in paths]
-        for name, paths in files.items()
-    }
-    references = References(sources)
-    return {
-        name: [
-            CdmSource(source, table_schema, _FIELDS[name], references, options)
+    check_null_columns(options, _list_null_names(schemas), schema.key)
+    sources = {}
+    for name, paths in files.items():
+        hints = HeaderHints([*_FIELDS.get(name, {}).values(), f"{name}_id"], True)
+        sources[name] = [open_file(path, hints, None, options) for path in paths]
+        check_copies(name, sources[name])
+    references = References(sources, options)
+    cdm_sources: dict[str, list[Source]] = {}
+    for name, table_schema in schemas.items():
+        end_columns = _list_end_columns(name, table_schema, options)
+        cdm_sources[name] = [
+            CdmSource(source, table_schema, _FIELDS[name], end_columns, references, options)
             for source in sources[name]
         ]
-        for name, table_schema in schemas.items()
-    }
+    return cdm_sources
 
 
 def _check_visit_columns(schemas: Mapping[str, Schema]) -> None:
@@ -103,6 +109,39 @@ def _check_visit_columns(schemas: Mapping[str, Schema]) -> None:
             )
 
 
+def _list_null_names(table_names: Iterable[str]) -> set[str]:
+    """Return the fields that the tables read, and the columns that stand for one of them."""
+    names = set()
+    for table_name in table_names:
+        for name, field in _FIELDS[table_name].items():
+            table, _, own_field = field.rpartition(".")
+            names |= {own_field, f"{table}_id" if table else name}
+    return names
+
+
+def _select_null_tokens(options: LoadOptions, fields: Mapping[str, str]) -> LoadOptions:
+    """Let a token that names a field or its column apply under both names."""
+    tokens = [
+        f"{alias}={token}"
+        for pair in fields.items()
+        if "." not in pair[1]
+        for name, alias in (pair, pair[::-1])
+        for token in get_null_tokens(options, name, None).qualified
+    ]
+    return replace(options, null_tokens=(*options.null_tokens, *tokens))
+
+
+def _list_end_columns(name: str, schema: Schema, options: LoadOptions) -> tuple[Column, ...]:
+    """A default end needs DURATION_COLUMN even if the schema does not store it."""
+    if not schema.has_column("end") or (name == PERIOD_TABLE and not options.has_first_omop_ends):
+        return ()
+    end = replace(schema.get_column("end"), nullable=True)
+    if schema.has_column(DURATION_COLUMN) or options.has_first_omop_ends:
+        return (end,)
+    tables = [table for table in build_omop_schema().tables if table.name == name]
+    return end, *(it for table in tables for it in table.columns if it.name == DURATION_COLUMN)
+
+
 class CdmSource(Source):
     """Dates and numbers pass through unparsed, so the load validates them as any others."""
 
@@ -111,13 +150,16 @@ class CdmSource(Source):
         file: Source,
         schema: Schema,
         fields: dict[str, str],
+        end_columns: tuple[Column, ...],
         references: References,
         options: LoadOptions,
     ) -> None:
-        self.name, self.row_count = file.name, file.row_count
-        self.column_names = get_required_names(schema)
+        self.name, self.row_count, self.end_columns = file.name, file.row_count, end_columns
+        columns = {column.name: column for column in (*schema.columns, *end_columns)}
+        self.column_names = list(dict.fromkeys([schema.key, *columns]))
         self._file = file
         self._references = references
+        self._options = _select_null_tokens(options, fields)
         self._fields = {name: fields[name] for name in self.column_names if name in fields}
         self.missing_columns = frozenset(
             name for name, field in self._fields.items() if references.lacks_table(field)
@@ -125,6 +167,10 @@ class CdmSource(Source):
         self._fields = {
             name: field for name, field in self._fields.items() if name not in self.missing_columns
         }
+        if self._fields.get("end") == PROCEDURE_END_FIELD and (
+            options.has_first_omop_ends or not find_headers(file, PROCEDURE_END_FIELD)
+        ):
+            del self._fields["end"]
         if RANK_COLUMN in fields:
             self.visit_columns = frozenset(self._fields.keys() & {RANK_COLUMN, CODE_COLUMN})
             self._fields[ID_FIELD] = fields[RANK_COLUMN]
@@ -135,25 +181,31 @@ class CdmSource(Source):
             if "." in field:
                 references.read_field(field)
                 own_fields[name] = field.partition(".")[0] + "_id"
-        headers = require_headers(file, list(dict.fromkeys(own_fields.values())))
+        headers = require_headers(file, dict.fromkeys(own_fields.values()))
         self._headers = {name: headers[field] for name, field in own_fields.items()}
         self._id_names = {name for name, field in own_fields.items() if field.endswith("_id")}
         parsed_headers = {
-            column: self._headers[column.name]
-            for column in schema.columns
-            if column.name in self._headers.keys() - self._id_names
+            column: self._headers[name]
+            for name, column in columns.items()
+            if name in self._headers.keys() - self._id_names
         }
-        self._conventions = infer_conventions(file, parsed_headers, schema, options)
-        self._end_inputs: dict[str, tuple[Column, ScalarNormalizer]] = {}
-        for column in (column for column in parsed_headers if column.name in _END_INPUTS):
-            nullable = replace(column, nullable=True)
-            normalizer = ScalarNormalizer(
-                nullable, self._conventions[column], False, MAX_CACHED_VALUES
-            )
-            self._end_inputs[column.name] = nullable, normalizer
+        inferred = infer_conventions(file, parsed_headers, None, self._options)
+        self._conventions = {column.name: inferred[column] for column in inferred}
+
+    def get_field_name(self, column_name: str) -> str:
+        return self._fields.get(column_name, column_name)
 
     def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions]:
-        return {column: self._conventions.get(column, Conventions()) for column in headers}
+        return {
+            column: replace(
+                self._conventions.get(column.name, Conventions()),
+                field_name=self.get_field_name(column.name),
+            )
+            for column in headers
+        }
+
+    def locate_records(self, record_indexes: Collection[int]) -> dict[int, str]:
+        return self._file.locate_records(record_indexes)
 
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
         return (convert_batch() for convert_batch in self.defer_batches(column_names))
@@ -165,17 +217,15 @@ class CdmSource(Source):
                 yield partial(self._convert_batch, batch, column_names)
 
     def _convert_batch(self, batch: SourceBatch, column_names: list[str]) -> SourceBatch:
-        columns = {name: self._convert_column(batch.table, name) for name in column_names}
+        columns = {name: self._convert_column(batch, name) for name in column_names}
         return SourceBatch(pa.table(columns), batch.record_indexes)
 
-    def _convert_column(self, table: pa.Table, name: str) -> pa.Array:
-        if name == "end":
-            return self._compute_ends(table)
+    def _convert_column(self, batch: SourceBatch, name: str) -> pa.Array:
         if name not in self._headers:
-            return pa.nulls(table.num_rows, pa.string())
+            return pa.nulls(batch.table.num_rows, pa.date32() if name == "end" else pa.string())
         if name not in self._id_names:
-            return table[self._headers[name]]
-        ids = parse_nullable_ids(table[self._headers[name]], self._file, self._headers[name])
+            return batch.table[self._headers[name]]
+        ids = read_ids(self._file, batch, self._headers[name], self._options)
         if name == ID_FIELD:
             return pa.array(ids)
         if "." in (field := self._fields[name]):
@@ -184,26 +234,3 @@ class CdmSource(Source):
         if name in PERSON_SOURCES:
             return values.cast(pa.string())
         return values.fill_null(0) if name == "code" else values
-
-    def _compute_ends(self, table: pa.Table) -> pa.Array:
-        """Return dates. An invalid end keeps its text, which the load then reports."""
-        values = dict.fromkeys(_END_INPUTS, pa.nulls(table.num_rows, pa.int64()))
-        is_invalid = np.zeros(table.num_rows, np.bool_)
-        for name, (column, normalizer) in self._end_inputs.items():
-            result = normalizer.normalize_array(table[self._headers[name]].combine_chunks())
-            ordinals = result.array.to_numpy().astype(np.int64)
-            values[name] = pa.array(
-                ordinals + column.minimum, mask=ordinals == get_null_ordinal(column)
-            )
-            for problem in result.problems if name == "end" else ():
-                if problem.invalid_rows is None:
-                    raise LoadError(
-                        f"{self.name}: a value of {self._headers[name]!r} {problem.kind}"
-                    )
-                is_invalid[problem.invalid_rows] = True
-        default_ends = pc.add(values["start"], values["days_supply"].fill_null(1))
-        ends = pc.coalesce(values["end"], default_ends).cast(pa.int32()).cast(pa.date32())
-        if is_invalid.any():
-            texts = table[self._headers["end"]].cast(pa.string())
-            return pc.if_else(is_invalid, texts, ends.cast(pa.string()))
-        return ends

@@ -14,6 +14,7 @@ from typing import TypeVar
 import duckdb
 import pyarrow as pa
 
+from stickystats.ingest.formats.copies import check_copies
 from stickystats.ingest.formats.source import Source, SourceBatch, get_batch_limits, group_batches
 from stickystats.ingest.problems import InvalidSource
 from stickystats.ingest.sql import identifiers, views
@@ -138,8 +139,7 @@ class SqlSource(Source):
         }
         for item in self._inputs:
             if self._query.mentions_view(item.view):
-                views.check_copies(item.view, [Path(source.name) for source in item.sources])
-                views.check_equal_contents(item.view, item.sources)
+                check_copies(item.view, item.sources)
                 sources_by_view[item.view] = item.sources
         views.check_unread_files(self._names_by_file, sources_by_view, self._options)
 

@@ -1,12 +1,11 @@
 """Which of a load's files form each table of a query."""
 
-import hashlib
 import re
-from collections import Counter
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from stickystats.ingest.formats.copies import get_table_name
 from stickystats.ingest.formats.csv_header import HeaderHints
 from stickystats.ingest.formats.files import open_file
 from stickystats.ingest.formats.source import Source
@@ -15,15 +14,11 @@ from stickystats.store.options import LoadError, LoadOptions
 from stickystats.store.skipped_files import remove_format_suffixes
 from stickystats.store.source_listing import list_data_files
 
-_COPY_MARKER = re.compile(
-    r"(?i)([-_. ]+(copy|old|bak|backup)| ?\(\d+\))+$|/(old|backup)(?=/[^/]*$)"
-)
-
 
 def list_view_names(paths: Sequence[Path]) -> dict[Path, list[str]]:
     """Return, per data file, the names of its directories from a PATH down, and then its own."""
     return {
-        file: list(map(_get_view_name, file.relative_to(root.parent).parts))
+        file: list(map(get_table_name, file.relative_to(root.parent).parts))
         for root in map(Path.absolute, paths)
         for file in list_data_files([root])
     }
@@ -49,49 +44,8 @@ def group_by_view(
 def list_table_names(view: str, first_file: Path) -> list[str]:
     """Return the names that can declare a path or pattern: `visits` for `out/visits-*.csv`."""
     parts = reversed(Path(view.partition(", ")[0]).parts)
-    names = (re.sub(r"[-_ ]*[*?\[].*", "", _get_view_name(part)) for part in parts)
-    return [view.lower(), *filter(None, names), _get_view_name(first_file.name)]
-
-
-def check_copies(view: str, files: Sequence[Path]) -> None:
-    """A direct load refuses a copy for its repeated keys, but a query would count it twice."""
-    # Outside a directory of the table's name, parts differ only in a number or in their directory.
-    named_files = {
-        (len(file.parts), re.sub(r"part|[\W\d_]+", "", remove_format_suffixes(file).name)): file
-        for file in files
-        if _get_view_name(file.name) == view != _get_view_name(file.parent.name)
-    }
-    if len(named_files) > 1:
-        raise LoadError(
-            f"{' and '.join(map(str, named_files.values()))} are all named like the table {view}; "
-            "if they are its parts, put them in a directory of that name, and otherwise rename them"
-        )
-    originals: dict[tuple[str, Path], Path] = {}
-    for file in files:
-        stem = _COPY_MARKER.sub("", str(remove_format_suffixes(file)))
-        for identity in (("target", file.resolve()), ("stem", Path(stem))):
-            if originals.setdefault(identity, file) != file:
-                raise LoadError(
-                    f"{originals[identity]} and {file} look like copies, and both belong to the "
-                    f"table {view}; remove one, or if they are two parts, number them"
-                )
-
-
-def check_equal_contents(view: str, sources: Sequence[Source]) -> None:
-    """Equal files in two Hive partitions differ in the partition's column."""
-    sizes_bytes = {source: Path(source.name).stat().st_size for source in sources}
-    size_counts = Counter(sizes_bytes.values())
-    originals: dict[tuple[str, ...], Path] = {}
-    for source in (source for source in sources if size_counts[sizes_bytes[source]] > 1):
-        file = Path(source.name)
-        with file.open("rb") as stream:
-            digest = hashlib.file_digest(stream, "sha256").hexdigest()
-        identity = (digest, *(name for name in file.parent.parts if "=" in name))
-        if originals.setdefault(identity, file) != file and _has_rows(source):
-            raise LoadError(
-                f"{originals[identity]} and {file} have the same content, and both belong to the "
-                f"table {view}; remove one, or if they are two parts, merge them into one file"
-            )
+    names = (re.sub(r"[-_ ]*[*?\[].*", "", get_table_name(part)) for part in parts)
+    return [view.lower(), *filter(None, names), get_table_name(first_file.name)]
 
 
 def check_unread_files(
@@ -127,14 +81,6 @@ def check_unread_files(
                     "it; put the table's files in a directory of its name, or if the file is not "
                     "needed, leave it out of the sources or start its name with _"
                 )
-
-
-def _has_rows(source: Source) -> bool:
-    return any(batch.table.num_rows for batch in source.read_batches(source.column_names[:1]))
-
-
-def _get_view_name(entry_name: str) -> str:
-    return entry_name.partition(".")[0].lower()
 
 
 def get_column_names(source: Source) -> set[str]:

@@ -59,6 +59,7 @@ class CodeParser:
         self, column: Column, conventions: Conventions, options: LoadOptions | None = None
     ) -> None:
         self._column = column
+        self.field_name = conventions.field_name
         self._null_tokens = conventions.null_tokens
         # The version that bound a snapshot id may have accepted more. Its fingerprint decides.
         self._is_rebinding = options is not None and options.is_rebinding
@@ -146,6 +147,7 @@ class CodesNormalizer:
                 texts,
                 indexes[is_error],
                 row_indexes[is_error],
+                self._parser.field_name,
             )
             is_code = ids >= 0
             ids, row_indexes = ids[is_code], row_indexes[is_code]
@@ -196,7 +198,9 @@ class CodeNormalizer:
         ids, problems = self._cache.parse_array(array).astype(np.int32), []
         if len(rows := np.flatnonzero(ids < self._lowest_result)):
             texts, indexes = encode_dictionary(array)
-            problems = collect_problems(self._column, self._parse_id, texts, indexes[rows], rows)
+            problems = collect_problems(
+                self._column, self._parse_id, texts, indexes[rows], rows, self._parser.field_name
+            )
         null_count = int(np.count_nonzero(ids < 0))
         invalid_count = int(np.count_nonzero(ids == INVALID))
         result = pa.array(np.maximum(ids, 0))

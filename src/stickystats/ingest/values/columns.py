@@ -127,6 +127,7 @@ def collect_problems(
     texts: list[str],
     text_indexes: npt.NDArray[np.integer],
     row_indexes: npt.NDArray[np.integer],
+    field_name: str = "",
 ) -> list[Problem]:
     """Group rejected values by kind. Each has an index into `texts` and the index of its row."""
     problems: dict[str, Problem] = {}
@@ -141,7 +142,7 @@ def collect_problems(
             error = parse_error
         problem = problems.get(error.kind)
         if problem is None:
-            description = describe_value_error(text, error, column)
+            description = describe_value_error(text, error, column, field_name)
             problem = problems[error.kind] = Problem(column.name, error.kind, description)
             problem.index = int(row_indexes[positions[index]])
         problem.count += count
@@ -154,7 +155,9 @@ def collect_problems(
     return list(problems.values())
 
 
-def describe_value_error(text: str, error: ParseError, column: Column | None = None) -> str:
+def describe_value_error(
+    text: str, error: ParseError, column: Column | None = None, field_name: str = ""
+) -> str:
     description = f"{quote_value(text)} {error}"
     if not isinstance(error, InvalidValue):
         return description
@@ -167,7 +170,7 @@ def describe_value_error(text: str, error: ParseError, column: Column | None = N
         return f"{description}; if it marks a missing value, pass --null {quote_token(text)}"
     description += "; pass --invalid null to load invalid values as null"
     if column and len(text) <= MAX_QUOTED_LENGTH:
-        token = quote_token(f"{column.name}={text}")
+        token = quote_token(f"{field_name or column.name}={text}")
         description += f", or if it marks a missing value, --null {token}"
     return description
 
@@ -183,6 +186,7 @@ class ScalarNormalizer:
         cache_size: int = MAX_CACHED_VALUES,
     ) -> None:
         self._column = column
+        self._field_name = conventions.field_name
         self._parser = ValueParser(column, conventions)
         self._separators = conventions.possible_separators
         self._null_numbers = conventions.null_tokens.get_numbers(DECIMAL_SEPARATORS)
@@ -222,7 +226,9 @@ class ScalarNormalizer:
         if len(error_rows):
             values = format_dates(self._format_values(array.take(error_rows)))
             texts, indexes = encode_dictionary(values)
-            problems = collect_problems(column, self._parse_ordinal, texts, indexes, error_rows)
+            problems = collect_problems(
+                column, self._parse_ordinal, texts, indexes, error_rows, self._field_name
+            )
             if column.rare_value is not None and self._lowest_result != INVALID:
                 # Whether these values are rare is known only after the last batch.
                 ordinals[ordinals == INVALID] = column.value_indexes[column.rare_value]

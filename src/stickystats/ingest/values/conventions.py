@@ -17,6 +17,7 @@ from stickystats.ingest.values.arrays import ColumnTypeError, convert_to_text, i
 from stickystats.ingest.values.nulls import get_null_tokens
 from stickystats.ingest.values.parsing import Conventions, ValueParser
 from stickystats.ingest.values.times import split_times
+from stickystats.query.schema.event_tables import DATE_COLUMNS
 from stickystats.query.schema.model import Column, Schema
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
@@ -69,8 +70,15 @@ class Evidence:
         is_plain = is_comma_separated and not self._has_comma and self._column.type == "decimal"
         return "." if is_plain else None
 
-    def get_date_order(self) -> DateOrder | None:
-        return spelling.select_date_order(self._orders_by_date.values())
+    def get_date_order(self, file_evidence: Iterable["Evidence"]) -> DateOrder | None:
+        """An event's start and end are written alike, so either can prove the other's order."""
+        orders_by_date = dict(self._orders_by_date)
+        if order := spelling.select_date_order(orders_by_date.values()):
+            return order
+        for item in file_evidence:
+            if {self._column.name, item._column.name} == set(DATE_COLUMNS):
+                orders_by_date |= item._orders_by_date
+        return spelling.select_date_order(orders_by_date.values())
 
     def _add_numbers(self, table: pa.Table) -> None:
         """`table` has the columns `text` and `count`."""
@@ -142,7 +150,7 @@ def infer_conventions(
         conventions[column] = msgspec.structs.replace(
             conventions[column],
             inferred_separator=item.get_separator(evidence.values(), source.uses_decimal_point()),
-            inferred_date_order=item.get_date_order(),
+            inferred_date_order=item.get_date_order(evidence.values()),
         )
     return conventions
 

@@ -66,6 +66,30 @@ def find_format_problems(
     if not (rejected_keys := _list_first_keys(arrays, masks)):
         return []
     key = rejected_keys[0]
+    chunk, mask = next(pair for pair in zip(chunks, masks, strict=True) if pair[1].true_count)
+    return [
+        Problem(
+            declaration.name,
+            OTHER_FORMAT,
+            describe_format_error(key, examples, pattern, sample, declaration),
+            _count_keys(masks),
+            Counter(rejected_keys),
+            int(chunk.record_indexes[pc.index(mask, True).as_py()]),
+            chunk.source,
+        )
+    ]
+
+
+def infer_format(keys: pa.Array) -> tuple[str, list[str]] | None:
+    """Return the format of most `keys`, and a sample of them. None if there are no keys."""
+    sample = _sample_keys([keys])
+    return (_select_format([keys], sample, thread_count=1)[0], sample) if sample else None
+
+
+def describe_format_error(
+    key: str, examples: list[str], pattern: str, sample: list[str], declaration: KeyDeclaration
+) -> str:
+    """`examples` has keys of every format, and `sample` at least one that matches `pattern`."""
     if _REFERENCE.fullmatch(key):
         advice = declaration.advise_pattern(suggest_pattern(pa.array(examples)))
         cause = f"is a reference, not an id; export the ids, or to extract them, {advice}"
@@ -78,18 +102,7 @@ def find_format_problems(
             "summary row, remove the row, and otherwise write all keys in one format. If no "
             f"person can have two keys, {declaration.advise_pattern()} with every format"
         )
-    chunk, mask = next(pair for pair in zip(chunks, masks, strict=True) if pair[1].true_count)
-    return [
-        Problem(
-            declaration.name,
-            OTHER_FORMAT,
-            f"the key {quote_value(key)} {cause}",
-            _count_keys(masks),
-            Counter(rejected_keys),
-            int(chunk.record_indexes[pc.index(mask, True).as_py()]),
-            chunk.source,
-        )
-    ]
+    return f"the key {quote_value(key)} {cause}"
 
 
 def suggest_pattern(keys: pa.Array) -> str | None:

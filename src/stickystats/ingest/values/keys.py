@@ -17,6 +17,8 @@ from stickystats.ingest.values.arrays import (
 from stickystats.store.options import LoadError
 
 REPEATED_KEY = "is repeated"
+NULL_KEY = "is null"
+ANY_KEY_PATTERN = "(?s).+"
 KEY_GROUP = "key"  # The group of a pattern that extracts the key.
 MAX_KEY_BYTES = 1000  # Without a pattern. It is RE2's largest repetition count.
 _MAX_GROUP_INDEX = 9  # A replacement can refer to no later group.
@@ -75,7 +77,7 @@ def normalize_keys(array: pa.Array, declaration: KeyDeclaration) -> tuple[pa.Arr
         return pc.if_else(mask, None, keys)
 
     keys = reject_keys(
-        pc.equal(keys, ""), "is null", "every row needs a key, so remove a summary row"
+        pc.equal(keys, ""), NULL_KEY, "every row needs a key, so remove a summary row"
     )
     if pattern is None:
         is_too_long = pc.greater(pc.binary_length(keys), MAX_KEY_BYTES)

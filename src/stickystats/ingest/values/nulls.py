@@ -8,10 +8,14 @@ from functools import cache
 
 from stickystats.ingest.values import spelling
 from stickystats.ingest.values.spelling import AmbiguousValue, fold_name, is_same_name
+from stickystats.query.schema.codes import COMMON_NULL_TOKENS
 from stickystats.query.schema.model import Schema
 from stickystats.store.options import DateOrder, DecimalSeparator, LoadError, LoadOptions
 
 AMBIGUOUS_TOKEN = "is both a valid value and a --null token"
+
+# What spreadsheets and databases write for an empty date, besides any date in the year 1 or 9999.
+SENTINEL_DATES = {(1753, 1, 1), (1800, 1, 1), (1899, 12, 30), (1899, 12, 31), (1900, 1, 1)}
 
 
 @dataclass(frozen=True)
@@ -79,6 +83,17 @@ def check_null_columns(options: LoadOptions, column_names: Iterable[str], key: s
             raise LoadError(f"--null {argument!r} names the key, which cannot be null")
         if name and not any(is_same_name(name, it) for it in known_names):
             raise LoadError(f"--null {argument!r}: no source has a column {name!r}")
+
+
+def is_null_marker(text: str) -> bool:
+    """Return whether exports commonly write `text` for a missing value or an open end."""
+    if text.lower() in COMMON_NULL_TOKENS or text.lower().lstrip("+-") == "infinity":
+        return True
+    return text.startswith("0000-00-00") or any(
+        date.year in (1, 9999) or date.timetuple()[:3] in SENTINEL_DATES
+        for dates in spelling.parse_date(text).values()
+        for date in dates
+    )
 
 
 def get_token_column(argument: str) -> str:

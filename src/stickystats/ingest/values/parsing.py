@@ -36,6 +36,7 @@ class Conventions(msgspec.Struct, frozen=True):
     # From the source's values. These decide only a value that has several readings.
     inferred_separator: DecimalSeparator | None = None
     inferred_date_order: DateOrder | None = None
+    field_name: str = ""  # The column's name in the source, if that is not the schema's.
 
     @property
     def possible_separators(self) -> tuple[DecimalSeparator, ...]:

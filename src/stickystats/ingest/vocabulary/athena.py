@@ -4,12 +4,9 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from stickystats.ingest.omop.export_files import (
-    INVALID_REASONS,
-    VOCABULARY_TABLES,
-    list_table_files,
-)
+from stickystats.ingest.omop.export_files import list_table_files
 from stickystats.ingest.vocabulary.staging import StagingDatabase
+from stickystats.ingest.vocabulary.tables import INVALID_REASONS, VOCABULARY_TABLES
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.store.options import LoadError
 
@@ -51,7 +48,7 @@ ANTI JOIN codes USING (id);
 
 
 def stage_athena_tables(database: StagingDatabase, directory: Path) -> bool:
-    """Return whether `directory` has `concept_relationship`, which only `mapped` needs."""
+    """Return whether `directory` has mappings, which only `mapped` needs."""
     files = list_table_files(directory, VOCABULARY_TABLES)
     if missing_names := [name for name in ("concept", "concept_ancestor") if name not in files]:
         raise LoadError(
@@ -79,6 +76,11 @@ def stage_athena_tables(database: StagingDatabase, directory: Path) -> bool:
         optional_text_names=["min_levels_of_separation"],
         condition="ancestor_concept_id != descendant_concept_id",
     )
+    if not database.has_rows("concept_ancestor"):
+        raise LoadError(
+            f"concept_ancestor in {directory} lists no ancestor of another concept, so "
+            "`descendants` would add none; export it from the complete vocabulary"
+        )
     database.copy_files(
         "concept_relationship",
         files.get("concept_relationship", []),
@@ -90,7 +92,7 @@ def stage_athena_tables(database: StagingDatabase, directory: Path) -> bool:
     database.connection.execute(_STAGE_CONCEPTS)
     for system in _SOURCE_VOCABULARIES:
         _stage_source_codes(database, system)
-    return "concept_relationship" in files
+    return database.has_rows("id_mappings")
 
 
 def _stage_source_codes(database: StagingDatabase, system: str) -> None:

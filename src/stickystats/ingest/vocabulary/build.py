@@ -110,7 +110,7 @@ def build_vocabulary(path: Path, output_path: Path, options: LoadOptions | None 
 
 def _number_concepts(database: StagingDatabase, path: Path) -> None:
     execute = database.connection.execute
-    if not execute("FROM codes LIMIT 1").fetchone():
+    if not database.has_rows("codes"):
         raise LoadError(f"{path} has no concepts")
     if row := execute(_CONFLICTING_CODE).fetchone():
         raise LoadError(f"{path}: {row[0]} code {row[1]} has rows of different domain or validity")

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from stickystats.ingest.omop.export_files import parse_texts, read_fields
 from stickystats.ingest.vocabulary.staging import StagingDatabase
+from stickystats.ingest.vocabulary.tables import read_fields
 from stickystats.query.errors import quote_input
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import COMMON_NULL_TOKENS
@@ -22,8 +22,9 @@ ORDER BY ALL LIMIT 1
 
 def stage_code_list(database: StagingDatabase, path: Path, options: LoadOptions) -> None:
     """A code with several parents has one row for each."""
-    for batch in read_fields(path, ["system", "code", "name", "parent"], ["domain"], options):
-        columns = {name: parse_texts(values).to_pylist() for name, values in batch.items()}
+    names = ["system", "code", "name", "parent"]
+    for batch in read_fields(path.stem, [path], (), names, ["domain"], options):
+        columns = batch.to_pydict()
         try:
             systems = columns["system"] = list(map(_parse_system, columns["system"]))
             codes = columns["code"] = list(map(_parse_code, systems, columns["code"]))

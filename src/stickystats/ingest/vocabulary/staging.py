@@ -6,8 +6,8 @@ from pathlib import Path
 import duckdb
 import pyarrow as pa
 
-from stickystats.ingest.omop.export_files import parse_ids, parse_texts, read_fields
-from stickystats.store.options import LoadError, LoadOptions
+from stickystats.ingest.vocabulary.tables import read_fields
+from stickystats.store.options import LoadOptions
 
 # `id` is Athena's concept id. One id has a row in each system that has a code for it.
 _TABLES = """
@@ -41,6 +41,9 @@ class StagingDatabase:
     def read_table(self, query: str) -> pa.Table:
         return self.connection.sql(query).to_arrow_table()
 
+    def has_rows(self, table_name: str) -> bool:
+        return self.connection.execute(f"FROM {table_name} LIMIT 1").fetchone() is not None
+
     def insert_rows(self, table_name: str, rows: pa.Table, condition: str = "true") -> None:
         self.connection.register("new_rows", rows)
         self.connection.execute(f"INSERT INTO {table_name} BY NAME FROM new_rows WHERE {condition}")
@@ -60,12 +63,7 @@ class StagingDatabase:
         types |= dict.fromkeys([*text_names, *optional_text_names], "TEXT")
         declarations = ", ".join(map(" ".join, types.items()))
         self.connection.execute(f"CREATE TABLE {table_name} ({declarations})")
-        for path in paths:
-            required_names = [*id_names, *text_names]
-            for batch in read_fields(path, required_names, optional_text_names, self._options):
-                for name, values in batch.items():
-                    is_id = name in id_names
-                    batch[name] = parse_ids(values, path, name) if is_id else parse_texts(values)
-                    if batch[name].null_count:
-                        raise LoadError(f"{path}, column {name!r}: an id is null")
-                self.insert_rows(table_name, pa.table(batch), condition)
+        for rows in read_fields(
+            table_name, paths, id_names, text_names, optional_text_names, self._options
+        ):
+            self.insert_rows(table_name, rows, condition)

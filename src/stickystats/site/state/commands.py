@@ -75,7 +75,7 @@ class PublishSnapshot(DatasetCommand, frozen=True, tag=6):
     is_unwatched: bool = False  # The steward chose to bind no `sources`.
     # The current snapshot that the steward's command compared this one with, or "" for none.
     expected_snapshot: str | None = None
-    missing_inputs: tuple[str, ...] = ()  # `fingerprint` covers these, so a rebinding keeps them.
+    missing_inputs: tuple[str, ...] = ()  # Each "table" or "table.column" that the export lacks.
 
 
 class UnwatchSources(DatasetCommand, frozen=True, tag=30):
