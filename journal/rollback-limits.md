@@ -22,6 +22,24 @@ leaked token would then stay valid during an outage of half the sites.
 **A drop of an absent site waits for `confirm-sites`.** In B the other sites are on old disks too, and S holds the only trace of their charges.
 A drop would let them spend those again, which [happened](bugs/bug-drop-ends-cold-start.md). The drop still needs nothing from S.
 
+## Two documents for one request
+
+A request is decided on sites a, b and c, and a and b have committed. The coordinator reboots while c is absent, and the operator drops c. In
+history A the power failed, and c never returns. In B the disks are copies, and the lost entries published the document, which a client has read.
+Until c connects, the coordinator, a and b have the same bytes in both. A must end the request (P7), and cannot refuse it, since a and b have paid
+(P4). So it publishes the successor without c, and B does too. When c connects, B must return the first document (P2). A power failure after c's
+commit has the same bytes again, so it returns that document as well.
+
+The argument holds for a commit of two rounds, in which no site hears of a publication before a client does. Two other designs avoid the case:
+
+| Design | Why it was not chosen |
+|---|---|
+| Show a document only once every site has logged a later position. | Then a and b tell A from B. But every release would need a third round, with a sync at each site, and a site that fails after its commit would hold a finished release. |
+| Make the operator abandon such a request, as a pooled one. | The analyst is refused after a and b have paid, and the refusal still becomes a document when c returns. |
+
+Both documents have the same draws of a and b, and nothing is charged twice. A rollback that loses the drop itself is
+[another case](bugs/bug-repair-publishes-superseded-release.md), and has one document.
+
 ## Information that no party holds
 
 | Limit | The two histories |
@@ -42,7 +60,7 @@ A drop would let them spend those again, which [happened](bugs/bug-drop-ends-col
 |---|---|
 | A site spends lost charges again if the coordinator conceals its rollback or a lost commit, or if the coordinator and every site that had heard from it since return to old disks at once. | `tests/site/test_site_restore.py`, `tests/coordinator/recovery/test_epoch.py` |
 | If only a site outside the roster on those disks holds a later log position, the same applies until it connects. One that joined after the disks were copied cannot connect. | `tests/coordinator/recovery/test_nonmember_check.py` |
-| On old coordinator disks, a revoked token works until a site that has logged the revocation connects. It can read, queue requests and, if an administrator's, revoke tokens. It can spend only on datasets without such a site. | `tests/recovery/test_cold_start.py` |
+| On old coordinator disks, a revoked token works until a site that has logged the revocation connects. It can read and, if an administrator's, revoke tokens. It can spend only on datasets without such a site. | `tests/recovery/test_cold_start.py` |
 | Until a site connects after a rollback, an unpinned repeat can return the saved release of its earlier snapshot, which the document names. | `tests/coordinator/recovery/test_outdated_views.py` |
 | A restored site cannot tell whether it had committed a decided attempt. If the coordinator then loses that attempt too, or the operator abandons it, the site keeps the charge. A repair can publish it, and each site is charged once. | `tests/coordinator/recovery/test_in_doubt_floors.py`, `test_undecided_restores.py` |
 | If a site and the coordinator both reboot while a decided attempt is pending, the site cannot tell either. If a drop then ends the attempt, the site pays unless another site shows that it cannot have opened. | `tests/coordinator/recovery/test_dropped_doubts.py` |

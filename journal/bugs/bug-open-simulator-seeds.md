@@ -97,4 +97,4 @@ Unlike the [proven limits](../rollback-limits.md), this is a choice: the coordin
 then reports another snapshot, at the price of refusals after a plain reboot. That was not built.
 
 Commit 477daa0e made the model accept this case. That excused an avoidable violation, so it was reverted, and `test_repair_checks.py`
-expects the seed to fail.
+expected the seed to fail. It passes since the [gate](../gate.md) admits no request before the site's report.

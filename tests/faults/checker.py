@@ -35,7 +35,7 @@ from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release, is_forbidden, is_rejected
 from tests.faults.injector import COORDINATOR_ROLLBACKS
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
+from tests.faults.record import NETWORK, Call, Estimate, Failure, Fault, Json, Record
 from tests.support import oracle
 
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
@@ -232,26 +232,33 @@ def check_requests_publish_once(history: History) -> Iterator[str]:
 
 
 def _may_be_late_document(history: History, release: Release) -> bool:
-    """Return whether it was open at a coordinator's reboot, and a drop then gave it a successor.
+    """Return whether it was open when the coordinator stopped, and a later drop superseded it.
 
-    It keeps its own document if every site had committed it, as docs/guarantees.md states.
+    It keeps its own document if every site had committed it, as docs/guarantees.md states. A
+    successor that a client had before that stop must remain the only document.
     """
     start_s = history.get_first_post_s(release.statistic_ids)
     end_s = history.publication_deadlines_s.get(release.id, release.first_seen_s)
     return any(
-        fault.kind in _COLD_START_FAULTS
+        drop.site in release.snapshots.keys() - successor.snapshots.keys()
+        for fault in history.faults
+        if fault.kind in _COLD_START_FAULTS
         and fault.nodes[0].startswith(COORDINATOR_GROUP)
         and start_s < fault.end_s
-        and any(
-            drop.site in release.snapshots.keys() - successor.snapshots.keys()
-            for drop in history.get_actions("drop")
-            if fault.start_s < drop.end_s and drop.start_s < end_s
-            for successor in history.releases.values()
-            if successor.statistic_ids == release.statistic_ids
-            and successor.snapshots.items() < release.snapshots.items()
-        )
-        for fault in history.faults
+        for stop_s in [_get_stop_time_s(history, fault)]
+        for drop in history.get_actions("drop")
+        if stop_s < drop.end_s and drop.start_s < end_s
+        for successor in history.releases.values()
+        if successor.statistic_ids == release.statistic_ids
+        and successor.snapshots.items() < release.snapshots.items()
+        and stop_s < successor.first_seen_s
     )
+
+
+def _get_stop_time_s(history: History, fault: Fault) -> float:
+    """A rollback's fault begins with the copy of the disks, and its `lost_log` ends at the stop."""
+    end_times_s = (loss.end_s for loss in history.get_actions("lost_log"))
+    return max((x for x in end_times_s if fault.start_s < x < fault.end_s), default=fault.start_s)
 
 
 def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:

@@ -7,7 +7,6 @@ from decimal import Decimal
 from itertools import chain, pairwise, product
 
 from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
-from stickystats.site.state.policy import REPLACED_ROSTER_REFUSAL
 from tests.faults.analysts import ADMINISTRATOR, REVOKED_ANALYST
 from tests.faults.cancellation_checks import has_cancellation
 from tests.faults.drift_checks import list_possible_drifts
@@ -311,9 +310,6 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         statistics = [history.statistics[item] for item in statistic_ids]
         if any(is_forbidden(x, statistics, post.analyst) for x, post in product(policies, posts)):
             causes.add("site_policy")
-        is_replaced = REPLACED_ROSTER_REFUSAL.detail in call.fields.get("detail", "")
-        if is_replaced and history.overlaps_action("repair", start_s, call.end_s):
-            causes.add("site_policy")  # The operator has yet to repeat a lost roster change.
         if any(
             start_s < x.end_s and x.start_s < call.end_s for x in history.actions["account", site]
         ):

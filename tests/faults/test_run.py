@@ -223,6 +223,14 @@ def publish_successor_too(record, reboot_end_s=0.0):
     record.events.append(Fault("cut_power", ["coordinator-r1"], 0.0, reboot_end_s))
 
 
+def recover_superseded_release(record):
+    """A client has the successor before the rollback, which loses the drop."""
+    publish_successor_too(record)
+    record.events.append(Action("lost_log", NETWORK, "", LATER_S, 2 * LATER_S))
+    record.events.append(Action("drop", SITE, "", 0.0, 3 * LATER_S))
+    record.events.append(Fault("roll_back_coordinator", ["coordinator-r1"], 0.0, 3 * LATER_S))
+
+
 def charge_twice(record):
     budget = get_last_sample(record).budget
     budget["charged"] = str(Decimal(budget["charged"]) + Decimal("0.05"))
@@ -700,6 +708,7 @@ EXPECTED_CHECKS = {
     redraw_noise: "P3 check_draws_are_sticky",
     rebind_key: "P3 check_idempotency_keys",
     publish_hedged_copy: "P3 check_requests_publish_once",
+    recover_superseded_release: "P3 check_requests_publish_once",
     publish_successor_too: "P3 check_requests_publish_once",
     charge_twice: "P4 check_charges_match_documents",
     charge_refused_request: "P4 check_charges_match_documents",

@@ -58,7 +58,8 @@ def test_requests_beyond_the_resident_capacity_survive_a_restart_and_drain(creat
     pending = network.call_api("GET", f"/v1/pending?id={kept_id}").json()
     assert (pending["count"], pending["releases"][0]["state"]) == (count + 2, "waiting")
     assert network.get_release(kept_id, wait_s=0).json()["waiting_for"] == ["site-01"]
-    assert network.call_api("DELETE", f"/v1/releases/{cancelled_id}").status == 204
+    response = network.call_api("DELETE", f"/v1/releases/{cancelled_id}")
+    assert response.status == 503 and b"is cancelled" in response.body  # No site can confirm it.
     network.start_all()
     check_answers(network, (statistics, network.get_release(kept_id)))
     check_problem(network.get_release(cancelled_id), 409, "cancelled")

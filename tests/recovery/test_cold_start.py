@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from itertools import product
 
 import pytest
 
@@ -336,12 +337,14 @@ def test_release_waits_for_an_absent_site_whose_drop_needs_confirmation(network)
         processes.start_cluster(directory)
     body = {"dataset": "people", "statistics": [ages.create_new_count()]}
     response = network.call_api("POST", "/v1/releases?wait=0", body, node="coordinator-r1")
-    assert response.status == 202 and "site-02" in response.json()["waiting_for"]
+    assert response.status == 503 and "site-02" in response.json()["detail"]
     drop_command = ("network", "roster", coordinator, "--dataset", "people", "--drop", "site-02")
     for command in (drop_command, ("network", "remove", coordinator, "site-02", "--force")):
         result = run_command(*command, check=False)
         assert result.returncode == 1 and "confirm-sites" in result.stderr
     run_command("network", "confirm-sites", coordinator)
+    response = network.call_api("POST", "/v1/releases?wait=0", body, node="coordinator-r1")
+    assert response.status == 202 and "site-02" in response.json()["waiting_for"]
     run_command(*drop_command)
     approve_all(site)
     path = f"/v1/releases/{response.json()['id']}?wait=60"
@@ -360,12 +363,46 @@ def test_limit_revoked_token_reads_on_old_disks_until_a_site_reports(network):
     roll_back_disks()
     processes.start_cluster(network.directory / "coordinator")
     assert network.call_api("GET", "/v1/me", token=revoked_token).status == 200
-    release_id = network.request_release([ages.create_new_count()], 0, token=revoked_token).json()[
-        "id"
-    ]
+    options = {"token": revoked_token, "node": "coordinator-r1"}
+    assert network.request_release([ages.create_new_count()], 0, **options).status == 503
     network.start_all()
-    assert network.get_release(release_id).json()["code"] == "rolled_back"
-    assert network.call_api("GET", "/v1/me", token=revoked_token).status == 401
+    wait_until(lambda: network.call_api("GET", "/v1/me", token=revoked_token).status == 401)
+
+
+def test_unknown_or_refused_id_is_unavailable_until_the_sites_report(network):
+    processes.stop_cluster(network.directory / "site-02")
+    statistics = [ages.create_new_count()]
+    cancelled_path = f"/v1/releases/{network.request_release(statistics, 0).json()['id']}"
+    assert network.call_api("DELETE", cancelled_path).status == 204
+    network.start_all()
+    wait_until(lambda: network.get_budget("site-02")["reserved"] == "0")
+    roll_back_disks = copy_disks(network, "coordinator")
+    documents = [network.request_release(statistics), request_count(network)]
+    paths = [f"/v1/releases/{document.json()['id']}" for document in documents]
+    assert paths[0] == cancelled_path
+    processes.stop_cluster(network.directory)
+    roll_back_disks()
+    for group in ("coordinator", "site-01"):
+        processes.start_cluster(network.directory / group)
+        wait_until(lambda: network.call_api("GET", "/v1/me", node="coordinator-r1").status == 200)
+        for method, path in product(["GET", "DELETE"], paths):
+            assert network.call_api(method, path, node="coordinator-r1").status == 503
+        response = network.call_api("GET", f"{paths[1]}/request", node="coordinator-r1")
+        assert response.status == 503
+    network.start_all()
+    for path, document in zip(paths, documents, strict=True):
+        wait_until(lambda path=path: network.call_api("GET", path).status == 200)
+        assert network.call_api("GET", path).body == document.body
+
+
+def test_cancellation_is_confirmed_only_once_a_site_has_logged_it(network):
+    for site in ("site-01", "site-02"):
+        processes.stop_cluster(network.directory / site)
+    path = f"/v1/releases/{network.request_release([ages.create_new_count()], 0).json()['id']}"
+    assert network.call_api("DELETE", path, node="coordinator-r1").status == 503
+    assert network.call_api("GET", path).json()["code"] == "cancelled"
+    processes.start_cluster(network.directory / "site-01")
+    wait_until(lambda: network.call_api("DELETE", path).status == 204)
 
 
 def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_path):

@@ -7,7 +7,7 @@ from math import inf
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
-from stickystats.site.state.policy import REPLACED_ROSTER_REFUSAL, SOURCES_LOST_REFUSAL
+from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
 from tests.simulation.api import INVALID_REQUEST, submit_body
 from tests.simulation.cancellations import cancel_request, may_be_cancelled
 from tests.simulation.fixtures import (
@@ -167,6 +167,8 @@ class Analysts:
     def _is_transient(self, refusal):
         if refusal.code == "unavailable" and "revoked token" in refusal.detail:
             return True  # Until the sweep of the revocation has finished.
+        if refusal.code == "unavailable" and "has rebooted" in refusal.detail:
+            return True  # Until its sites have reported.
         if refusal.code == "unavailable":  # The dataset is closed.
             return self._model.rollback_count > 0
         return refusal.code == STALE_SCHEMA
@@ -392,8 +394,6 @@ class Analysts:
                     for site in sites
                     for name in self._list_usable_snapshots(site, equals)
                 )
-            case "site_policy" if self._uses_replaced_roster(refusal, command.definitions):
-                has_cause = True
             case "site_policy":
                 has_cause = (
                     (is_pooled and self._may_refuse_pooled_output(sites, equals[0]))
@@ -424,14 +424,6 @@ class Analysts:
             case _:
                 has_cause = False
         return has_cause
-
-    def _uses_replaced_roster(self, refusal, definitions):
-        """Sites refuse a roster whose replacement the coordinator has lost."""
-        return REPLACED_ROSTER_REFUSAL.detail in refusal.detail and any(
-            attempt.roster.version < self._model.lost_roster_version
-            for attempt in self._model.attempts.values()
-            if get_requested_definitions(attempt) == definitions
-        )
 
     def _may_restore_refuse(self, site_name, refusal, submission):
         """Return whether a value that a rollback or its restore reinstated causes `refusal`."""

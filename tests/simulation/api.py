@@ -9,6 +9,7 @@ from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.server.canonicalization import canonicalize_body
+from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Outcome, Refused
 from stickystats.protocol.messages import Refusal
 from stickystats.query.errors import InvalidRequest
@@ -29,13 +30,13 @@ async def _run_job(analyst, size_bytes, job, **options):
 
 def _check_dataset_is_open(machine, command):
     """As the release handler does, refuse a new request to a closed dataset without an entry."""
-    if not machine.state.datasets[command.dataset].is_open:
+    if not machine.admission.gate.is_open(command.dataset):
         statistic_ids = list(map(get_statistic_id, command.definitions))
         release_id = get_release_id(
             machine.admission.checks.resolve_network(command), statistic_ids
         )
-        if not machine.admission.checks.is_admitted(release_id):
-            machine.registry.check_dataset_is_open(command.dataset)
+        if not isinstance(machine.archive.get_release(release_id), Saved | Redirect):
+            machine.admission.gate.check_dataset(command.dataset)
 
 
 def _build_command(coordinator, analyst, body, key):

@@ -106,7 +106,6 @@ class Model:
         self.rollback_count = 0  # Of the coordinator.
         self.backup_ms = self.rollback_ms = inf  # Of the coordinator.
         self.backup_times_ms = []  # Of each backup that the coordinator has returned to.
-        self.lost_roster_version = 0  # Of the roster that was active at its rollback.
         self.on_entry = None  # Gets each entry of the coordinator's log, and the state after it.
         self.unit = unit
         self.quotas = quotas
@@ -151,7 +150,6 @@ class Model:
         }
         ended_numbers = self.closed_numbers | self.superseded_numbers | self.withdrawn_numbers
         self.lost_closed_numbers |= ended_numbers - attributes["closed_numbers"]
-        self.lost_roster_version = max(self.lost_roster_version, self.active_rosters[-1].version)
         vars(self).update({name: copy.copy(value) for name, value in attributes.items()})
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
         self.rollback_count += 1
@@ -295,6 +293,13 @@ class Model:
                 for name in item.snapshots
             )
             return require(has_cause, f"P4: attempt {number} got unavailable without cause")
+        if any(
+            number in self.releases[item][0].call.supersedes
+            for item in self.recovered_ids
+            if item in self.releases
+        ):
+            self._counters["superseded request withdrawn by a repair"] += 1
+            return self.withdrawn_numbers.add(number)
         is_interrupted = release_id in self.interrupted_ids
         require(is_interrupted, f"P4: attempt {number} was withdrawn without an epoch")
         require(number not in self.decided_numbers, f"P2: an epoch aborted the decided {number}")

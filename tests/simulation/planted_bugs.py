@@ -17,7 +17,7 @@ from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
-from stickystats.coordinator.recovery import epoch
+from stickystats.coordinator.recovery import cold_start, epoch
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import releases
 from stickystats.coordinator.state import numbering
@@ -234,7 +234,11 @@ PLANTED_BUGS = {
         "protocol", "P4: .* was charged", Payers, "list_earlier_payers", lambda self, request: ()
     ),
     "attempt_started_in_cold_start": PlantedBug(
-        "reboots", "P4: an attempt started", Admission, "_confirm_request", lambda *arguments: True
+        "reboots",
+        "P4: an attempt started",
+        cold_start,
+        "record_cold_start",
+        lambda *arguments: None,
     ),
     "dataset_opened_before_epoch": PlantedBug(
         "coordinator_overrides",

@@ -92,7 +92,6 @@ def test_repair_keeps_the_payer_of_a_draw_that_a_reopened_attempt_had_refunded()
     run_passing_seeds([10031049], "outages_with_rollback")
 
 
-@pytest.mark.xfail(strict=True, reason="P8: the request is drawn on the site's previous snapshot")
 def test_waiting_request_gets_the_current_snapshot_after_an_undetected_rollback_of_both_sides(
     monkeypatch,
 ):

@@ -88,12 +88,11 @@ class TestDetection:
     @pytest.mark.parametrize("is_confirmed", [False, True])
     def test_request_after_a_reboot_waits_for_reports(self, coordinator, is_confirmed):
         coordinator.boot_from_disks(coordinator.copy_disks(), silent_site=LAST_SITE)
-        release_id = coordinator.submit(REQUEST).release_id
         if is_confirmed:
             coordinator.submit(commands.ConfirmSites(()))
-        assert bool(coordinator.machine.get_release(release_id).attempt) == is_confirmed
+        assert bool(coordinator.submit(REQUEST).release_id) == is_confirmed
         coordinator.settle_messages()
-        assert coordinator.read_document(release_id)
+        assert coordinator.read_document(coordinator.apply_command(REQUEST).release_id)
 
     @pytest.mark.parametrize("is_confirmed", [False, True])
     def test_longer_new_log_hides_no_lost_entry(self, coordinator, is_confirmed):
@@ -109,8 +108,9 @@ class TestDetection:
         state = coordinator.machine.state
         assert state.epoch == 0 and state.log_sequence > lost_position.sequence
         coordinator.settle_messages()
-        assert state.epoch == 1
-        assert_aborted_at_no_cost(coordinator, release_id)
+        assert state.epoch == 1 and bool(release_id) == is_confirmed
+        if is_confirmed:
+            assert_aborted_at_no_cost(coordinator, release_id)
 
     def test_token_whose_revocation_was_lost_spends_nothing(self, coordinator):
         disks = coordinator.copy_disks()
@@ -118,8 +118,9 @@ class TestDetection:
         coordinator.apply_command(commands.SetToken("ada", None))
         coordinator.sites |= other_sites
         coordinator.boot_from_disks(disks, silent_site=LAST_SITE)
-        release_id = coordinator.apply_command(REQUEST).release_id
-        assert_aborted_at_no_cost(coordinator, release_id)
+        assert coordinator.submit(REQUEST).refusal.code == "unavailable"
+        coordinator.settle_messages()
+        assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
         assert coordinator.machine.state.analysts["ada"].token_hash is None
 
     @for_both_rollbacks
@@ -371,3 +372,18 @@ def test_upgrade_from_0_6_0_with_pending_requests(phase):
     assert (undecided.is_decided, undecided.withdrawal) == (is_rollback, None)
     assert log.machine.state.epoch == is_rollback
     assert all(request.attempt for request in log.requests.values())
+
+
+def test_site_that_loses_its_epoch_refunds_the_lost_attempts_again(coordinator):
+    site = coordinator.sites[OTHER_SITES[0]]
+    with coordinator.withhold_calls(Commit, LAST_SITE):
+        coordinator.request_release(PROBE_QUERIES[1])  # It holds the floor.
+        disks = coordinator.copy_disks()
+        with coordinator.withhold_calls(Prepare, LAST_SITE):
+            coordinator.apply_command(REQUEST)
+        backup = save_site(site)
+        assert site.dataset.reserved
+        coordinator.boot_from_disks(disks, is_restore=True)
+        roll_back_site(site, backup)
+        coordinator.settle_messages()
+        assert not site.dataset.reserved

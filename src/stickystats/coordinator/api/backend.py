@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from collections.abc import Collection
 from typing import Any
 
 from stickystats.coordinator.api.limits import RateLimiter
@@ -94,6 +95,16 @@ class Backend:
         await self.wait_for_read_barrier()
         while self.is_awaiting_sites():
             await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+
+    async def wait_for_site_confirmation(self, sites: Collection[str]) -> bool:
+        """Return True once one of `sites` would reveal the loss of any entry applied so far."""
+        log_sequence = self.machine.state.log_sequence
+        deadline_s = self.loop.time() + SUBMISSION_TIMEOUT_S
+        while not self.host.application.is_sequence_logged(sites, log_sequence):
+            if self.loop.time() >= deadline_s:
+                return False
+            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+        return True
 
     def is_awaiting_sites(self) -> bool:
         """Once per cold start or rollback, the sites that are up get some time to report."""

@@ -1,6 +1,7 @@
 """Answers the calls of a replica's front ends, and maps exceptions to problem documents."""
 
 import logging
+from collections.abc import Awaitable, Callable
 from functools import partial
 from hashlib import sha256
 from urllib.parse import urlencode
@@ -122,6 +123,19 @@ class Router:
         }
         for route in ("POST /v1/releases", "POST /v1/estimates"):
             self.routes[route] = partial(library.resolve_names, self.routes[route])
+        for route, handler in self.routes.items():
+            self.routes[route] = partial(self._run_handler, handler)
+
+    async def _run_handler(
+        self, handler: Callable[[ApiRequest], Awaitable[ApiResponse]], request: ApiRequest
+    ) -> ApiResponse:
+        """While a gate is closed, lost entries can have created what `handler` does not find."""
+        try:
+            return await handler(request)
+        except (Problem, Refused) as error:
+            if _convert_error(error).code == "not_found":
+                self._backend.machine.admission.gate.check_all_datasets()
+            raise
 
     async def handle_call(self, call: ApiCall) -> ApiResponse:
         response = None

@@ -114,9 +114,17 @@ class CallBuilder:
             request.analyst,
             self._machine.admission.ledger.payers.list_earlier_payers(request),
             tuple((get_schema_digest(schemas[version - 1]), count) for version, count in contexts),
-            tuple(request.supersedes),
+            self._list_superseded_attempts(request),
         )
         return self._signer.sign_decision(request.attempt, release_id, decision)
+
+    def _list_superseded_attempts(self, request: Request) -> tuple[int, ...]:
+        """Lost entries can have published a reopened attempt, which a repair must then recover."""
+        numbers, state = tuple(request.supersedes), self._state
+        is_unpublished = numbers and state.reopened_attempts.keys().isdisjoint(numbers)
+        if is_unpublished and state.rules_version >= 3:
+            return (messages.UNPUBLISHED_MARKER, *numbers)
+        return numbers
 
     def _sign_settlement_payers(
         self, site: str, dataset: str, number: int

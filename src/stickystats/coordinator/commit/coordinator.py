@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache, partial
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -41,6 +42,7 @@ from stickystats.versions import get_rules_version
 
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 6 * 2**20
+CONFIRMATION_COUNT = 3  # Sites that are asked per cancellation. The first report suffices.
 
 _decode_group_message = msgspec.msgpack.Decoder(
     SliceCall
@@ -136,6 +138,11 @@ class Coordinator:
     def is_site_up(self, site: str) -> bool:
         return self.get_link(site).is_up(self._now_ms)
 
+    def is_sequence_logged(self, sites: Iterable[str], log_sequence: int) -> bool:
+        """Return whether one of `sites` would reveal the loss of the entry at `log_sequence`."""
+        fence_id, links = self.machine.state.fence_id, map(self.get_link, sites)
+        return any(it.fence_id == fence_id and it.log_sequence >= log_sequence for it in links)
+
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
         if self.repairs is not None and self.repairs.run is not None:
@@ -176,6 +183,9 @@ class Coordinator:
         offer_version = self.machine.state.offer_version
         last_revocation = self.machine.state.revocation_ids[-1:]
         rollback_id = self.machine.state.rollback_id
+        submitted = entry.command if isinstance(entry, commands.Submission) else None
+        if isinstance(submitted, commands.CancelRelease) and self.driver is not None:
+            self._request_confirmations(submitted.release_id)
         self.machine.apply(entry)
         if self.machine.state.rollback_id != rollback_id and self.driver is not None:
             # Every dataset is closed until its sites have logged the new epoch.
@@ -417,6 +427,13 @@ class Coordinator:
             if lost_ids := select_lost_ids(self.machine.state, revocation_ids):
                 self.submit(commands.RecordLostRevocations(lost_ids), lambda _: None)
 
+    def _request_confirmations(self, release_id: bytes) -> None:
+        """Have some sites log the position of a cancellation now; see `is_sequence_logged`."""
+        sites = self.machine.admission.cancellations.list_confirming_sites(release_id)
+        for link in map(self.get_link, islice(filter(self.is_site_up, sites), CONFIRMATION_COUNT)):
+            link.needs_early_status = True
+            self._unacknowledged[link] = self._site_offer_versions.get(link.name, 0)
+
     def _acknowledge_all_sites(self) -> None:
         self._unacknowledged |= dict.fromkeys(map(self.get_link, self.machine.state.sites), 0)
 
@@ -471,6 +488,8 @@ class Coordinator:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
                 is_checked = not state.needs_report(link.name)
                 has_offers &= is_checked
+                # A site's own rollback can lose its fence, and the refunds that followed it.
+                is_fenced = is_checked and link.fence_id == state.fence_id
                 has_sparse_floor = link.needs_sparse_floor and is_checked
                 schema_range, link.schema_range = link.schema_range, None
                 part = read_requested_schema(self.machine, schema_range) if schema_range else None
@@ -482,7 +501,7 @@ class Coordinator:
                     state.offer_version,
                     offers,
                     settlement.lower_floors(site, floors),
-                    link.get_status_delay_ms(self._now_ms),
+                    link.take_status_delay_ms(self._now_ms),
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
@@ -491,7 +510,7 @@ class Coordinator:
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                     log_position=self._site_checks.get_signed_position(),
                     replaced_position=self._site_checks.get_replaced_position(link),
-                    open_attempts=None if is_checked else get_sparse_floor().open_numbers,
+                    open_attempts=None if is_fenced else get_sparse_floor().open_numbers,
                     protocol_version=self._group.protocol_version,
                     leader_nonce=link.leader_nonce,
                 )

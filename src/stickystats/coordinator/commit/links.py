@@ -64,6 +64,7 @@ class Link:
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     fence_id: bytes = b""  # As the site reports it.
+    log_sequence: int = 0  # Of the coordinator's log position that the site has logged.
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
     package_version: str | None = None
     protocol_version: int = BASE_PROTOCOL_VERSION  # Messages to the site must be valid in it.
@@ -77,6 +78,7 @@ class Link:
     vote_time_ms: int = 0  # The site's Unix time in its latest `Votes`.
     # With the number of its interval. Unset by a status that is not routine.
     last_acknowledgement: tuple[Acknowledgement, float] | None = None
+    needs_early_status: bool = False  # Until the next acknowledgement has asked for it.
 
     def is_up(self, now_ms: float) -> bool:
         """A site that is electing a leader is up: its other replicas keep calls for the winner."""
@@ -127,6 +129,7 @@ class Link:
         self.charged, self.last_attempt = rollback.charged, rollback.last_attempt
         self.rollback_id = rollback.rollback_id
         self.fence_id = rollback.log_position.fence_id if rollback.log_position else b""
+        self.log_sequence = rollback.log_position.sequence if rollback.log_position else 0
         self.package_version = health.package_version
         self.drifted_datasets = health.drifted_datasets
         self.blocked_datasets = health.blocked_datasets
@@ -137,6 +140,10 @@ class Link:
         """Return the time, from 100 to 1,100 ms, until this site's group is due to report."""
         phase_ms = self.index // STATUS_GROUP_SIZE * STATUS_GROUP_OFFSET_MS
         return 100 + int((phase_ms - now_ms) % 1000)
+
+    def take_status_delay_ms(self, now_ms: float) -> int:
+        needs_early_status, self.needs_early_status = self.needs_early_status, False
+        return 100 if needs_early_status else self.get_status_delay_ms(now_ms)
 
     def record_acknowledgement(self, acknowledgement: Acknowledgement, now_ms: float) -> bool:
         """Return False if the site reports on time, and has an equal one from this interval."""

@@ -28,6 +28,9 @@ def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
     if not causes:
         detail = "sites had already closed this attempt; send the request again"
         return Refusal("unavailable", detail, tuple(sorted(refusals)))
+    if messages.REPLACED_ROSTER_REFUSAL in causes.values():
+        # The gate closes once that site's view is logged.
+        return Refusal("unavailable", messages.REPLACED_ROSTER_REFUSAL.detail, tuple(causes))
     codes = {refusal.code for refusal in causes.values()}
     code = next((code for code in SITE_REFUSAL_CODES if code in codes), "site_policy")
     details = [f"{site}: {refusal.detail}" for site, refusal in causes.items()]

@@ -107,6 +107,10 @@ class EarlierPayer(Message, frozen=True):
     sites: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_MEMBERS)]  # Empty for all.
 
 
+# No attempt has this number. In a decision, it states that no superseded attempt was published.
+UNPUBLISHED_MARKER = 0
+
+
 class Decision(Message, frozen=True):
     """What a site records with a commit, and returns after a rollback of the coordinator."""
 
@@ -114,7 +118,7 @@ class Decision(Message, frozen=True):
     earlier_payers: tuple[EarlierPayer, ...] = ()
     # Each schema digest and site count from which the release kept its definitions through a drop.
     inherited_contexts: tuple[tuple[Digest, Number], ...] = ()
-    supersedes: tuple[Number, ...] = ()  # As in `ReleaseRequest`.
+    supersedes: tuple[Number, ...] = ()  # As in `ReleaseRequest`, and maybe `UNPUBLISHED_MARKER`.
     signature: ShortDigest = b""  # The coordinator's, also over attempt number and release id.
 
     def get_payer(self, site: str, statistic_id: bytes) -> str:
@@ -143,3 +147,8 @@ def get_collector(collectors: tuple[str, ...], site: str) -> str:
 
 
 REUSED_REFUSAL = Refusal("site_policy", "the attempt number belongs to another release")
+REPLACED_ROSTER_REFUSAL = Refusal(
+    "site_policy",
+    "a later roster has replaced this one; if a rollback of the coordinator lost that change, "
+    "the operator must repeat it, as `network repair` describes",
+)

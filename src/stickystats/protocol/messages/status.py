@@ -180,7 +180,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
-    # Set until the site has reported after a cold start or a rollback.
+    # Set until the site has reported after a cold start or a rollback, and has that `fence_id`.
     open_attempts: tuple[Number, ...] | None = None
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
     leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.

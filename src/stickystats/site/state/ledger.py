@@ -9,6 +9,7 @@ from operator import attrgetter
 from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import (
+    REPLACED_ROSTER_REFUSAL,
     Decision,
     Refusal,
 )
@@ -26,7 +27,6 @@ from stickystats.site.state.policy import (
     ABORTED_REFUSAL,
     DRIFT_REFUSAL,
     EXCEEDED_TOTAL_REFUSAL,
-    REPLACED_ROSTER_REFUSAL,
     SOURCES_LOST_REFUSAL,
     UNACCOUNTED_TIME_REFUSAL,
     UNPINNED_ROSTER_REFUSAL,

@@ -39,11 +39,6 @@ EXCEEDED_TOTAL_REFUSAL = Refusal(
     "budget_exceeded", "the charges and reservations that a restore added exceed the total"
 )
 UNPINNED_ROSTER_REFUSAL = Refusal("site_policy", "the steward has not approved this roster")
-REPLACED_ROSTER_REFUSAL = Refusal(
-    "site_policy",
-    "a later roster has replaced this one; if a rollback of the coordinator lost that change, "
-    "the operator must repeat it, as `network repair` describes",
-)
 
 
 def check_policy(

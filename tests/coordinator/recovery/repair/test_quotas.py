@@ -186,8 +186,9 @@ def test_pending_release_leaves_no_quota_reserved(coordinator):
     release_id = commit_without_document(coordinator, lambda: request_as(coordinator, "ada", FIRST))
     with coordinator.roll_back_on_exit():
         coordinator.change_roster(*SITE_NAMES[:2])
+        successor_id = coordinator.machine.get_release(release_id).release_id
     coordinator.change_roster(*SITE_NAMES[:2])
-    assert coordinator.read_document(release_id)
+    assert coordinator.read_document(successor_id)
     assert coordinator.read_document(request_as(coordinator, "ada", SECOND))
     assert get_quota_charges(coordinator, "ada") == ["0.2"]
 

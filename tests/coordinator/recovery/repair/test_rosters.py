@@ -52,16 +52,6 @@ def test_lost_drop_is_listed_until_the_operator_repeats_it(coordinator):
     assert publish_documents(coordinator, [FIRST]) == documents
 
 
-def test_refusal_after_a_lost_drop_names_the_remedy(coordinator):
-    with coordinator.roll_back_on_exit():
-        coordinator.change_roster(*SITE_NAMES[:2])
-    finish_repair(coordinator)
-    refusal = coordinator.machine.get_release(coordinator.request_release(FIRST)).refusal
-    assert "the operator must repeat it" in refusal.detail and "approved" not in refusal.detail
-    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
-    publish_documents(coordinator, [FIRST])
-
-
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdrawn):
     with coordinator.roll_back_on_exit():
@@ -173,7 +163,6 @@ def test_published_document_replaces_the_redirect_of_a_later_drop(coordinator):
 @pytest.mark.parametrize("is_restore", [False, True])
 def test_rollback_keeps_the_idempotency_key_of_a_saved_release(coordinator, is_restore, is_retired):
     command = create_admit_command(ADMINISTRATOR, PROBE_QUERIES[:1], idempotency_key="key")
-    coordinator.boot_from_disks(coordinator.copy_disks(), silent_site="site-c")
     release_id = coordinator.submit(command).release_id
     with coordinator.roll_back_on_exit(is_restore, is_cold_start=True):
         coordinator.settle_messages()

@@ -128,7 +128,9 @@ def test_revocation_takes_effect_before_its_sweep_has_finished(log):
 
 
 @pytest.mark.parametrize("is_sent_again", [False, True])
-def test_cancellation_after_a_reboot_waits_for_the_reports(log, is_sent_again):
+def test_deferred_cancellation_of_rules_version_2_replays(is_sent_again):
+    log = CoordinatorLog(rules_version=2)
+    log.create_analyst("ana")
     release_id = log.admit_names(["a"], "ana").release_id
     log.apply_entry(commands.RecordColdStart(b"reboot"))
     assert cancel_release(log, release_id) == "unavailable"

@@ -133,7 +133,7 @@ class DatasetHandlers:
         network_id, schema_version = dataset.network_snapshot_id, len(dataset.schemas)
         if network_id is not None:
             schema_version = machine.archive.get_network(network_id).record.schema_version
-        if machine.registry.list_outdated_sites(name):
+        if machine.registry.list_outdated_sites(name) or not machine.admission.gate.is_open(name):
             network_id = None  # A client would pin it as the current snapshot.
         self._backend.host.wake()
         mechanisms = machine.admission.mechanisms
@@ -161,6 +161,7 @@ class DatasetHandlers:
         try:
             machine.registry.resolve_network(name, None)
             machine.registry.check_dataset_is_open(name)
+            machine.admission.gate.check_dataset(name)
         except Refused as error:
             if machine.archive.get_roster(dataset.roster_id).members:
                 return error.refusal.detail

@@ -126,8 +126,8 @@ def create_estimate(
         source_digest = get_source_digest(command.source)
         release_id = follow_source(machine.archive, release_id, source_digest, command.has_margin)
     release = machine.get_release(release_id)
-    if not isinstance(release, Saved) and not machine.registry.get_dataset(command.dataset).is_open:
-        machine.registry.check_dataset_is_open(command.dataset)  # The repair may still recover it.
+    if not isinstance(release, Saved):
+        admission.gate.check_dataset(command.dataset)  # The repair may still recover it.
     unpaid_costs: dict[bytes, int] = {}
     charged_ids: set[bytes] = set()
     earlier = None

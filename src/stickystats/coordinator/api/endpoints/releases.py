@@ -60,9 +60,14 @@ MAX_SCHEMA_RETRIES = 3
 SUPERSESSION_TIMEOUT_S = 5.0
 SUPERSESSION_POLL_INTERVAL_S = 0.05
 SITE_VIEW_TIMEOUT_S = 5.0
+REBOOT_REPORT_TIMEOUT_S = 30.0  # After a power failure, the sites can be booting too.
 SITE_VIEW_POLL_INTERVAL_S = 0.2
 CACHE_BYTES = 16 << 20
 MAX_CACHED_NETWORK_IDS = 16_384
+UNCONFIRMED_CANCELLATION_DETAIL = (
+    "the request is cancelled, but a rollback of the coordinator could undo that until one of its "
+    "sites is connected; repeat the call"
+)
 
 
 def _get_location(release_id: bytes, view: str, **query: str) -> str:
@@ -146,7 +151,12 @@ class ReleaseHandlers:
         caller = await self._authenticator.authenticate_caller(request)
         request.administrator = caller.name if caller.is_administrator else ""
         command = CancelRelease(caller.name, _parse_release_id(request))
+        cancellations = self._backend.machine.admission.cancellations
+        cancellations.check_gate(command.release_id)
+        sites = cancellations.list_confirming_sites(command.release_id)
         await self._backend.apply_command(command, request.call)
+        if not await self._backend.wait_for_site_confirmation(sites):
+            raise Problem("unavailable", UNCONFIRMED_CANCELLATION_DETAIL)
         return ApiResponse(204, {}, b"")
 
     def read_document(self, release_id: bytes) -> bytes:
@@ -223,8 +233,8 @@ class ReleaseHandlers:
         raise Problem("unavailable", "the dataset's schema changed during the request")
 
     def _list_closed_datasets(self) -> list[str]:
-        datasets = self._backend.machine.state.datasets
-        return [name for name, dataset in datasets.items() if not dataset.is_open]
+        machine = self._backend.machine
+        return [name for name in machine.state.datasets if not machine.admission.gate.is_open(name)]
 
     def _discount_repeat(self, caller: Caller, release_id: bytes) -> None:
         if (stored := self.cache.get(release_id)) is not None and _is_small(stored):
@@ -242,8 +252,8 @@ class ReleaseHandlers:
 
         `closed_datasets` was read before `command` was built.
         """
-        if not self._backend.machine.registry.get_dataset(command.dataset).is_open:
-            await self._wait_for_site_views(command, parsed, get_wait_s(request))
+        if not self._backend.machine.admission.gate.is_open(command.dataset):
+            await self._wait_for_gate(command, parsed, get_wait_s(request))
         if command.dataset in closed_datasets and not self._is_saved_or_open(command, parsed):
             return None  # The repair may have recovered this request under other definitions.
         if not parsed.is_expanded(len(request.body)):
@@ -266,16 +276,18 @@ class ReleaseHandlers:
             return None
         return BindIdempotencyKey(*new_key, machine.admission.checks.resolve_network(command))
 
-    async def _wait_for_site_views(self, command: Admit, parsed: ParsedBody, wait_s: float) -> None:
-        """Give a site that is reconnecting after a rollback time, or refuse without an entry."""
-        backend = self._backend
-        deadline_s = backend.loop.time() + min(wait_s, SITE_VIEW_TIMEOUT_S)
-        while not (
-            backend.machine.registry.get_dataset(command.dataset).is_open
-            or self._is_saved_or_open(command, parsed)
-        ):
-            if backend.loop.time() >= deadline_s:
-                backend.machine.registry.check_dataset_is_open(command.dataset)
+    async def _wait_for_gate(self, command: Admit, parsed: ParsedBody, wait_s: float) -> None:
+        """Give the sites time to report, or refuse without an entry. A saved release passes."""
+        backend, start_s = self._backend, self._backend.loop.time()
+        while not backend.machine.admission.gate.is_open(command.dataset):
+            machine = backend.machine
+            release_id = parsed.get_release_id(machine.admission.checks.resolve_network(command))
+            if isinstance(machine.archive.get_release(release_id), Saved | Redirect):
+                return
+            is_reboot = machine.state.cold_start and not machine.state.cold_start.has_rollback_id
+            timeout_s = REBOOT_REPORT_TIMEOUT_S if is_reboot else SITE_VIEW_TIMEOUT_S
+            if backend.loop.time() - start_s >= min(wait_s, timeout_s):
+                machine.admission.gate.check_dataset(command.dataset)
             await asyncio.sleep(SITE_VIEW_POLL_INTERVAL_S)
 
     async def _submit_command(
@@ -342,8 +354,10 @@ class ReleaseHandlers:
         if (stored := self.cache.get(release_id)) is not None:
             return self._create_document_response(caller, release_id, stored)
         waiting_for: list[str] | None = None
+        was_pending = False
         analyst = None if caller.is_administrator else caller.name
         while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
+            was_pending = True
             if waiting_for is not None:
                 fields = OpenRelease(id=release_id.hex(), status="pending", waiting_for=waiting_for)
                 return create_json_response(
@@ -352,11 +366,10 @@ class ReleaseHandlers:
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
         if release is None:
-            for name, dataset in self._backend.machine.state.datasets.items():
-                if not dataset.is_open:  # The repair may still recover the release.
-                    self._backend.machine.registry.check_dataset_is_open(name)
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
+            if is_poll and not was_pending:  # Lost entries can have published it since.
+                self._backend.machine.admission.gate.check_all_datasets()
             refusal = select_refusal(release, caller.name, caller.is_administrator)
             if is_poll and refusal.code == "unavailable":
                 # Clients repeat a call that got 503, but only a POST starts the release again.

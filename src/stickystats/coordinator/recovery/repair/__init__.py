@@ -7,6 +7,7 @@ It changes no roster and adds no redirect. What the sites know of those becomes 
     datasets    lineages, schemas and rosters
     networks    finds the network snapshot of a release id
     commits     reads the commits that the archive lacks, with the payer of each draw
+    successors  finds the attempts that a lost drop superseded, which get no document
     charges     converts them to log entries
     releases    reassembles their documents, and logs those entries
     entries     applies the entries of releases, and records which sites are repaired

@@ -52,6 +52,7 @@ def create_copies(
         other_payers = _list_other_payers(run, reader, lost, paid_records, decision)
         times_ms = {site: record.time_ms for site, record in records.items()}
         time_ms = min(times_ms.values())
+        superseded = reader.successors.list_superseded_attempts(lost.release_id, records)
         yield CopiedRelease(
             name,
             network.network_id if network else b"",
@@ -61,7 +62,7 @@ def create_copies(
             create_restrictions({site: record.restricted_ids for site, record in records.items()}),
             ReleaseOrigin(lost.release_id, first.attempt, time_ms, first.analyst, first.purpose),
             select_later_dates(times_ms, time_ms),
-            Decision(decision.payer, other_payers, decision.inherited_contexts),
+            Decision(decision.payer, other_payers, decision.inherited_contexts, superseded),
         )
 
 

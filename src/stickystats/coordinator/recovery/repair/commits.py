@@ -13,6 +13,7 @@ from itertools import islice, takewhile
 from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.repair.run import RepairRun, Task
+from stickystats.coordinator.recovery.repair.successors import Successors
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Decision
@@ -32,6 +33,7 @@ class LostRelease:
     aborts: tuple[
         tuple[str, int], ...
     ] = ()  # Each site and attempt with an abort after its commit.
+    attempts: tuple[int, ...] = ()  # Those that any site has committed.
     is_verified: bool = False  # `records` has only those that match `release_id`.
     records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
     # By site: the attempt and decision of its first signed commit. `records` has the last commit.
@@ -70,11 +72,10 @@ class CommitReader:
         self._state, self._archive = run.machine.state, run.machine.archive
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
-        self._unsaved_ids: dict[int, bytes] = {}  # Release ids, by attempt.
         # By site, dataset, snapshot and drawn statistic id, until that charge is logged.
         self._first_releases: dict[tuple[str, str, str, bytes], LostRelease] = {}
         self.releases: dict[object, LostRelease] = {}  # Those that `read_window` has yet to return.
-        self.successor_ids: dict[bytes, bytes] = {}  # By the release id that each superseded.
+        self.successors = Successors(run.machine)
         self.listed_sites: set[str] = set()
         self.truncated_sites: set[str] = set()  # The next run continues with their later commits.
         self.sites_with_lost_time: set[str] = set()
@@ -105,7 +106,7 @@ class CommitReader:
                 ]
                 event_counts[site] += len(events)
                 for event in events:
-                    self._record_successor(event, event.release_id in lost_ids)
+                    self.successors.add_event(site, event, event.release_id in lost_ids)
                     if not event.release_id:
                         bare_charges.append((site, event))
                     elif event.release_id in lost_ids and (
@@ -166,12 +167,6 @@ class CommitReader:
             for key in _list_draw_keys(site, record):
                 self._first_releases.pop(key, None)
 
-    def _record_successor(self, event: AttemptEvent, is_unsaved: bool) -> None:
-        if is_unsaved and event.kind == "vote":
-            self._unsaved_ids[event.attempt] = event.release_id
-        for old_id in filter(None, map(self._unsaved_ids.get, event.supersedes)):
-            self.successor_ids[old_id] = event.release_id
-
     def _add_event(self, site: str, event: AttemptEvent, votes: dict[bytes, int]) -> None:
         release_id = event.release_id
         if event.kind == "vote":
@@ -183,6 +178,8 @@ class CommitReader:
             vote_sequence := event.sequence if event.kind == "restore" else votes.pop(release_id, 0)
         ):
             release = self.releases.setdefault(release_id, LostRelease(release_id, event.time_ms))
+            if event.attempt not in release.attempts:
+                release.attempts += (event.attempt,)
             self._indexes[site].add_commit(release, vote_sequence, event.sequence)
 
     def _add_record(self, site: str, release: LostRelease, record: CommitRecord) -> None:

@@ -6,6 +6,7 @@ repair of an epoch.
 
 from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.gate import describe_roster_remedy
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Name, SchemaPart
@@ -87,22 +88,7 @@ def _copy_approved_rosters(
             roster.version == active.version and not set(roster.members) <= set(active.members)
         )
         if is_later and roster_id != dataset.proposed_roster_id and machine.state.rollback_id:
-            run.add_notice(_describe_roster(roster, active))
-
-
-def _describe_roster(roster: Roster, active: Roster) -> str:
-    added = [member.name for member in roster.members if member not in active.members]
-    options = [f"--add {site}" for site in added if site not in active.site_names]
-    options += [f"--drop {site}" for site in active.site_names if site not in roster.site_names]
-    steps = [f"`network update-site` for {site}" for site in added if site in active.site_names]
-    if options:
-        steps.append(f"`network roster --dataset {roster.dataset} {' '.join(options)}`")
-    remedy = f"unless it was withdrawn or replaced, the operator repeats {' and '.join(steps)}"
-    return (
-        f"roster version {roster.version} of {roster.dataset!r} is approved, but not active now; "
-        + (
-            remedy
-            if steps
-            else "it has the active one's sites, so their stewards approve that again"
-        )
-    )
+            run.add_notice(
+                f"roster version {roster.version} of {name!r} is approved, but not active now; "
+                + describe_roster_remedy(roster, active)
+            )

@@ -16,6 +16,7 @@ from stickystats.coordinator.state.model import CoordinatorState, Request, Reque
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
 from stickystats.privacy.amounts import parse_amount
+from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_statistic_id, hash_fields
 
 
@@ -57,6 +58,7 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
             continue
         if release.document:
             _record_inherited_contexts(machine, release)
+            _withdraw_superseded_requests(machine, release)
         elif has_uncharged_draws(machine, release):
             names = map(str.encode, chain([release.dataset], *release.snapshots.items()))
             request.release_id, request.network_snapshot_id = b"", hash_fields("site", *names)
@@ -75,6 +77,21 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         for payer in filter(None, costs):
             amounts = SiteAmounts(tuple(costs[payer]), 0, costs[payer])
             machine.admission.ledger.quotas.add_charge(payer, release.dataset, roster_id, amounts)
+
+
+def _withdraw_superseded_requests(machine: CoordinatorMachine, release: CopiedRelease) -> None:
+    """Their sites can still have the attempts, which would then get a second document."""
+    if machine.state.rules_version < 3 or not (numbers := set(release.decision.supersedes)):
+        return
+    release_id = release.origin.release_id
+    refusal = Refusal(
+        "unavailable",
+        f"the request was answered without a dropped site by release {release_id.hex()}, and the "
+        "coordinator's rollback lost the redirect; send it again",
+    )
+    for request in list(machine.state.requests.values()):
+        if request.attempt in numbers and request.release_id != release_id:
+            machine.admission.aborts.withdraw_request(request, refusal)
 
 
 def _create_request(release: CopiedRelease) -> Request:

@@ -7,6 +7,7 @@ Only a site whose own rollback lost the values computes them again, and votes.
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -39,6 +40,10 @@ class _Copy:
         return sum(map(len, definitions)) + 8 * word_count * len(self.entry.snapshots)
 
 
+# By the id of the roster, which is empty if they get no document, and by the reporting sites.
+_Groups = dict[tuple[bytes, tuple[str, ...]], list[_Copy]]
+
+
 class ReleaseCopier:
     def __init__(self, run: RepairRun) -> None:
         self._run = run
@@ -56,8 +61,9 @@ class ReleaseCopier:
             yield from self._networks.list_networks(site)
         if reader.releases:
             yield from reader.list_commits(ready_sites)
+        postponed: _Groups = defaultdict(list)  # Their successors' documents come first.
         while reader.releases:
-            groups: dict[tuple[bytes, tuple[str, ...]], list[_Copy]] = defaultdict(list)
+            groups: _Groups = defaultdict(list)
             window = yield from reader.read_window()
             for lost in window:
                 firsts = (first for *_, first in reader.list_first_releases(lost, lost.records))
@@ -66,21 +72,33 @@ class ReleaseCopier:
                         yield from self._networks.find_network(first)
                 network = yield from self._networks.find_network(lost)
                 roster_id = self._check_document(lost, network)
+                is_postponed = roster_id and reader.successors.has_successor(lost.attempts)
                 for entry in create_copies(self._run, reader, lost, network):
-                    groups[roster_id, tuple(entry.snapshots)].append(_Copy(lost, entry))
-            for (roster_id, _), copies in groups.items():
-                for batch in _split_batches(copies):
-                    if roster_id:
-                        yield from self._add_documents(batch)
-                    yield from self._log_batch([copy.entry for copy in batch])
+                    key = (roster_id, tuple(entry.snapshots))
+                    if is_postponed:
+                        postponed[key].append(_Copy(lost, entry))
+                    groups[(b"", key[1]) if is_postponed else key].append(_Copy(lost, entry))
+            yield from self._log_groups(groups)
             reader.forget_payers(window)
+        # The last successor of a chain has the fewest sites.
+        for key, copies in sorted(postponed.items(), key=lambda item: len(item[0][1])):
+            is_replaced = partial(reader.successors.is_replaced, sites=key[1])
+            copies = [copy for copy in copies if not is_replaced(copy.lost.attempts)]
+            yield from self._log_groups({key: copies})
         self._run.failed_sites |= reader.truncated_sites
-        for old_id, new_id in reader.successor_ids.items():
+        for old_id, new_id in reader.successors.release_ids.items():
             if not isinstance(self._archive.get_release(old_id), Saved | Redirect):
                 self._run.add_notice(
                     f"release {old_id.hex()} no longer redirects to {new_id.hex()}; "
                     "its analyst needs the latter id"
                 )
+
+    def _log_groups(self, groups: _Groups) -> Task[None]:
+        for (roster_id, _), copies in groups.items():
+            for batch in _split_batches(copies):
+                if roster_id:
+                    yield from self._add_documents(batch)
+                yield from self._log_batch([copy.entry for copy in batch])
 
     def _check_document(self, lost: LostRelease, network: FoundNetwork | None) -> bytes:
         """Return the roster id if the document can be assembled. Otherwise report the cause."""

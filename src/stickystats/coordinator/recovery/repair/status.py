@@ -3,11 +3,10 @@
 from collections.abc import Iterator
 
 from stickystats.coordinator.recovery.repair.run import RepairRun
+from stickystats.coordinator.state.admission.gate import REPAIR_ADVICE
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version
-
-REPAIR_ADVICE = "`stickystats network repair` lists what the operator must repeat"
 
 
 def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> Iterator[str]:
@@ -20,11 +19,9 @@ def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> 
                 f"{describe_sites(sorted({*sites, *queried_sites}))}; each must connect and serve, "
                 "or be dropped"
             )
-        members = machine.archive.get_roster(dataset.roster_id).site_names
-        views = (machine.registry.get_view(site, name) for site in members or state.sites)
-        is_unpinned = any(view and dataset.roster_id not in view.roster_ids for view in views)
-        if is_unpinned and dataset.proposed_roster_id is None:
-            yield f"the coordinator has lost a roster change of {name!r}; {REPAIR_ADVICE}"
+        detail = machine.admission.gate.describe_lost_roster_change(name)
+        if detail and dataset.proposed_roster_id is None:
+            yield detail
     for site, record in state.sites.items():
         for name, view in record.datasets.items() if record.authority else ():
             known, snapshot = state.datasets.get(name), view.current_snapshot or ""

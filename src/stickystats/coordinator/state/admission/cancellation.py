@@ -3,8 +3,8 @@
 Sites have judged and logged the payer of an attempt. So if the payer cancels, the attempt is
 withdrawn, and the remaining requesters get a new one once every site has acknowledged the abort.
 
-Until the sites have reported after a reboot or a rollback, lost entries can have decided the
-release. A cancellation is then *deferred*: it is applied just before the decision.
+While a gate is closed, lost entries can have decided the release. A cancellation is then refused,
+and a revocation's sweep pauses. Up to `rules_version` 2, both were *deferred* until the decision.
 """
 
 from collections.abc import Callable, Collection
@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.accounting.quotas import Quotas
+from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
-from stickystats.coordinator.state.archive import Archive, RefusedRelease
+from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
 from stickystats.protocol.messages import Refusal
@@ -36,6 +37,7 @@ class Cancellations:
         archive: Archive,
         queue: OpenRequests,
         quotas: Quotas,
+        gate: Gate,
         is_confirmed: Callable[[Request], bool],
         withdraw_request: Callable[[Request, Refusal], None],
     ) -> None:
@@ -43,12 +45,28 @@ class Cancellations:
         self._archive = archive
         self._queue = queue
         self._quotas = quotas
+        self._gate = gate
         self._is_confirmed = is_confirmed
         self._withdraw_request = withdraw_request
+
+    def check_gate(self, release_id: bytes) -> None:
+        """Raise `Refused` if the outcome of a cancellation could depend on lost entries."""
+        if (request := self._queue.find_request(release_id)) is not None:
+            self._gate.check_dataset(request.dataset)
+        elif not isinstance(self._archive.get_release(release_id), Saved):
+            self._gate.check_all_datasets()
+
+    def list_confirming_sites(self, release_id: bytes) -> Collection[str]:
+        """Return the sites whose reports a request for the release awaits after a cold start."""
+        if (request := self._queue.find_request(release_id)) is None:
+            return list(self._state.sites)
+        return self._archive.get_network(request.network_snapshot_id).record.sites
 
     def cancel_release(self, command: CancelRelease) -> None:
         """Raise `Refused` unless the analyst no longer has a pending request for the release."""
         analyst, release_id = command.analyst, command.release_id
+        if self._state.rules_version >= 3:
+            self.check_gate(release_id)
         request = self._queue.load_request(release_id) or self._archive.get_release(release_id)
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
@@ -80,8 +98,16 @@ class Cancellations:
     def start_revocation_sweep(self, analyst: str) -> None:
         self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
 
+    def can_continue_revocation_sweeps(self) -> bool:
+        state = self._state
+        return bool(state.revocation_sweeps) and not (
+            state.rules_version >= 3 and any(map(self._gate.awaits_sites, state.datasets))
+        )
+
     def continue_revocation_sweeps(self, *, only_new: bool) -> None:
         """Take one step of one sweep. `only_new` is as in `Admission.continue_sweeps`."""
+        if not self.can_continue_revocation_sweeps():
+            return
         for analyst, sweep in self._state.revocation_sweeps.items():
             if only_new and sweep.next_sequence:
                 continue
@@ -104,7 +130,7 @@ class Cancellations:
             return True
         dataset = self._state.datasets[request.dataset]
         with self._queue.update_request(request):
-            if not (dataset.is_open and self._is_confirmed(request)):
+            if self._must_defer(request):
                 deferred_names = dict.fromkeys([*request.delivery.deferred_cancellations, *names])
                 request.delivery.deferred_cancellations = tuple(deferred_names)
                 return False
@@ -114,6 +140,11 @@ class Cancellations:
         if request.requesters[0].is_cancelled:
             self._withdraw_request(request, CANCELLED_REFUSAL)
         return True
+
+    def _must_defer(self, request: Request) -> bool:
+        if self._state.rules_version >= 3:  # Only for votes that were logged as the gate closed.
+            return self._gate.awaits_sites(request.dataset)
+        return not (self._state.datasets[request.dataset].is_open and self._is_confirmed(request))
 
     def _remove_requesters(self, request: Request, analysts: Collection[str]) -> None:
         payer, *others = request.requesters

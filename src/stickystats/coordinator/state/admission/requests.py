@@ -12,6 +12,7 @@ from stickystats.coordinator.state.admission.command_checks import (
     STALE_SCHEMA,
     CommandChecks,
 )
+from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.idempotency import (
     check_idempotency_key,
     release_retried_key,
@@ -70,6 +71,7 @@ class Admission:
         self._registry = registry
         self._observer = observer
         self.queue = OpenRequests(state, archive, observer)
+        self.gate = Gate(state, archive, registry)
         self.ledger = self._ledger_class(state, archive)
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
@@ -84,7 +86,7 @@ class Admission:
             self.aborts.withdraw_request,
         )
         self.cancellations = Cancellations(
-            *(state, archive, self.queue, self.ledger.quotas),
+            *(state, archive, self.queue, self.ledger.quotas, self.gate),
             self._confirm_request,
             self.aborts.withdraw_request,
         )
@@ -125,6 +127,8 @@ class Admission:
         request = self.create_request(command, network_id)
         release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
+            if self._state.rules_version >= 3:
+                self.gate.check_dataset(command.dataset)
             request = self._join_or_open_request(request, command)
             if release_id not in self._state.requests:
                 return release_id  # It is refused, so it binds no key.
@@ -182,6 +186,7 @@ class Admission:
         """Reads fill these caches too, so `apply` must never find an outdated value in one."""
         self.ledger.budgets.clear_cache()
         self.ledger.quotas.clear_cache()
+        self.gate.clear_cache()
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
 

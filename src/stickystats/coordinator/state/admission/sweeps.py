@@ -8,7 +8,7 @@ from stickystats.coordinator.state.model import CoordinatorState
 
 
 def can_continue_sweeps(state: CoordinatorState, admission: Admission) -> bool:
-    return bool(state.revocation_sweeps) or any(
+    return admission.cancellations.can_continue_revocation_sweeps() or any(
         dataset.can_continue_sweep or admission.queue.can_restore_request(name)
         for name, dataset in state.datasets.items()
     )

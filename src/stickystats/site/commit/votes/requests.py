@@ -7,6 +7,7 @@ from hashlib import sha256
 from stickystats.privacy.amounts import Cost, Unit, format_amount
 from stickystats.protocol.messages import (
     DECODE_ERRORS,
+    REPLACED_ROSTER_REFUSAL,
     Prepare,
     Refusal,
     ReleaseRequest,
@@ -33,7 +34,7 @@ from stickystats.site.commit.votes.checks import CheckRunner
 from stickystats.site.commit.votes.restrictions import check_restricted_ids
 from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.model import Dataset
-from stickystats.site.state.policy import REPLACED_ROSTER_REFUSAL, UNPINNED_ROSTER_REFUSAL
+from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from stickystats.site.state.spending import MAX_CLOCK_SKEW_MS
 
 MAX_DETAIL_LENGTH = 1000

@@ -1,0 +1,103 @@
+"""One gate per dataset, which is closed while the coordinator's state may be outdated.
+
+That is after a cold start until each member has reported, during an epoch, and until the operator
+has repeated a lost roster change. Saved releases are served. A call whose answer could depend on
+lost entries is refused as `unavailable` and changes nothing, so its client repeats it.
+"""
+
+from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.model import CoordinatorState, Refused, describe_sites
+from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.protocol.roster import Roster
+
+REPAIR_ADVICE = "`stickystats network repair` lists what the operator must repeat"
+
+
+class Gate:
+    def __init__(self, state: CoordinatorState, archive: Archive, registry: Registry) -> None:
+        self._state = state
+        self._archive = archive
+        self._registry = registry
+        self._later_roster_ids: dict[str, set[bytes] | None] = {}  # A cache, by dataset.
+
+    def clear_cache(self) -> None:
+        """Call after a change of any site's view or of an active roster."""
+        self._later_roster_ids.clear()
+
+    def is_open(self, dataset_name: str) -> bool:
+        return not self.awaits_sites(dataset_name) and self._find_later_ids(dataset_name) is None
+
+    def awaits_sites(self, dataset_name: str) -> bool:
+        """Return whether a member can still reveal a rollback, or a commit that one has lost."""
+        is_in_epoch = not self._registry.get_dataset(dataset_name).is_open
+        return is_in_epoch or bool(self._list_unchecked_members(dataset_name))
+
+    def check_dataset(self, dataset_name: str) -> None:
+        """Raise `Refused` with the cause if the gate is closed."""
+        if not self._registry.get_dataset(dataset_name).is_open:
+            self._registry.check_dataset_is_open(dataset_name)
+        if sites := self._list_unchecked_members(dataset_name):
+            raise Refused(
+                "unavailable",
+                f"the coordinator has rebooted, and waits until {describe_sites(sites)} confirm "
+                "that it lost nothing, or the operator runs `stickystats network confirm-sites`",
+            )
+        if detail := self.describe_lost_roster_change(dataset_name):
+            raise Refused("unavailable", detail)
+
+    def check_all_datasets(self) -> None:
+        """As `check_dataset`, for an answer whose dataset is unknown."""
+        for name in self._state.datasets:
+            self.check_dataset(name)
+
+    def describe_lost_roster_change(self, dataset_name: str) -> str | None:
+        if (roster_ids := self._find_later_ids(dataset_name)) is None:
+            return None
+        dataset = self._state.datasets[dataset_name]
+        rosters = filter(None, map(self._archive.find_roster, sorted(roster_ids)))
+        latest = max(rosters, key=lambda roster: roster.version, default=None)
+        remedy = REPAIR_ADVICE
+        if dataset.proposed_roster_id is not None:
+            remedy = "`stickystats network roster` lists what the proposed roster waits for"
+        elif latest is not None:
+            active = self._archive.get_roster(dataset.roster_id)
+            remedy = f"{describe_roster_remedy(latest, active)}; {REPAIR_ADVICE}"
+        return f"the coordinator has lost a roster change of {dataset_name!r}; {remedy}"
+
+    def _list_members(self, dataset_name: str) -> list[str]:
+        return self._archive.get_roster(self._state.datasets[dataset_name].roster_id).site_names
+
+    def _list_unchecked_members(self, dataset_name: str) -> list[str]:
+        if (cold_start := self._state.cold_start) is None:
+            return []
+        unchecked_sites = set(cold_start.unchecked_sites)
+        return [site for site in self._list_members(dataset_name) if site in unchecked_sites]
+
+    def _find_later_ids(self, dataset_name: str) -> set[bytes] | None:
+        """Return the rosters of the members that have unpinned the active one, if there are any.
+
+        A site unpins a roster only after the coordinator has activated a later one.
+        """
+        if not self._state.rollback_id:
+            return None
+        if dataset_name not in self._later_roster_ids:
+            dataset, sites = self._state.datasets[dataset_name], self._list_members(dataset_name)
+            if not sites and dataset.proposed_roster_id is None:  # As a repair recovers it.
+                sites = list(self._state.sites)
+            views = filter(None, (self._registry.get_view(site, dataset_name) for site in sites))
+            pins = [view.roster_ids for view in views if dataset.roster_id not in view.roster_ids]
+            self._later_roster_ids[dataset_name] = set().union(*pins) if pins else None
+        return self._later_roster_ids[dataset_name]
+
+
+def describe_roster_remedy(roster: Roster, active: Roster) -> str:
+    """Return the steps that lead from `active` to the approved `roster`."""
+    added = [member.name for member in roster.members if member not in active.members]
+    options = [f"--add {site}" for site in added if site not in active.site_names]
+    options += [f"--drop {site}" for site in active.site_names if site not in roster.site_names]
+    steps = [f"`network update-site` for {site}" for site in added if site in active.site_names]
+    if options:
+        steps.append(f"`network roster --dataset {roster.dataset} {' '.join(options)}`")
+    if not steps:
+        return "it has the active one's sites, so their stewards approve that again"
+    return f"unless it was withdrawn or replaced, the operator repeats {' and '.join(steps)}"

@@ -1,0 +1,94 @@
+"""While the coordinator's state may be outdated, a call gets `unavailable` and changes nothing."""
+
+import pytest
+
+from stickystats.coordinator.commit.refusals import combine_refusals
+from stickystats.coordinator.state import commands
+from stickystats.protocol.messages import REPLACED_ROSTER_REFUSAL, Prepare, Refusal
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.support.repair import create_analysts, finish_repair, publish_documents, request_as
+from tests.support.rollbacks import RestorableCoordinator
+
+FIRST, SECOND = PROBE_QUERIES[:2]
+ABSENT_SITE = SITE_NAMES[2]
+
+
+@pytest.fixture
+def coordinator():
+    return RestorableCoordinator()
+
+
+def add_pending_request(coordinator, analyst=ADMINISTRATOR):
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        return request_as(coordinator, analyst, FIRST)
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_new_request_binds_no_key_to_a_stale_snapshot(coordinator, is_restore):
+    [saved_id] = publish_documents(coordinator, [SECOND])
+    command = create_admit_command(ADMINISTRATOR, [FIRST], idempotency_key="key")
+    with coordinator.roll_back_on_exit(is_restore, ABSENT_SITE, is_cold_start=True):
+        members = {name: coordinator.sites.pop(name) for name in SITE_NAMES[:2]}
+        coordinator.publish_snapshot(ABSENT_SITE, "next")
+        network_id = coordinator.dataset.network_snapshot_id
+        coordinator.sites |= members
+    refusal = coordinator.submit(command).refusal
+    assert refusal.code == "unavailable" and ABSENT_SITE in refusal.detail
+    assert coordinator.admit_request(SECOND).release_id == saved_id
+    finish_repair(coordinator)
+    saved = coordinator.machine.get_release(coordinator.apply_command(command).release_id)
+    entry = coordinator.machine.archive.get_catalogue_entry(saved.number)
+    assert entry.network_snapshot_id == network_id
+
+
+def test_request_after_a_lost_drop_names_the_change_to_repeat(coordinator):
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    refusal = coordinator.admit_request(FIRST).refusal
+    assert refusal.code == "unavailable"
+    assert f"`network roster --dataset {DATASET} --drop site-c`" in refusal.detail
+    coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
+    publish_documents(coordinator, [FIRST])
+
+
+def test_replaced_roster_at_a_site_is_retryable():
+    refusals = {"site-a": REPLACED_ROSTER_REFUSAL, "site-b": Refusal("budget_exceeded", "")}
+    assert combine_refusals(refusals).code == "unavailable"
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+def test_cancellation_has_no_effect_until_the_sites_have_reported(coordinator, is_known):
+    release_id = add_pending_request(coordinator)
+    coordinator.boot_from_disks(coordinator.copy_disks(), silent_site=ABSENT_SITE)
+    command = commands.CancelRelease(ADMINISTRATOR, release_id if is_known else bytes(32))
+    assert coordinator.submit(command).refusal.code == "unavailable"
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+
+
+def test_revocation_takes_effect_once_the_sites_have_reported(coordinator):
+    create_analysts(coordinator, "1", "ada")
+    release_id = add_pending_request(coordinator, "ada")
+    coordinator.boot_from_disks(coordinator.copy_disks(), silent_site=ABSENT_SITE)
+    assert coordinator.submit(commands.SetToken("ada", None)).refusal is None
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        finish_repair(coordinator)
+    assert coordinator.machine.get_visible_release(release_id).refusal.code == "cancelled"
+
+
+def test_site_confirms_a_cancellation_before_its_next_routine_status(coordinator):
+    release_id = add_pending_request(coordinator)
+    disks, application = coordinator.copy_disks(), coordinator.application
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        application.submit(commands.CancelRelease(ADMINISTRATOR, release_id), lambda _: None)
+        log_sequence = coordinator.machine.state.log_sequence + 1
+        assert not application.is_sequence_logged(SITE_NAMES, log_sequence)
+        for elapsed_ms in (0, 200):
+            coordinator.exchange_messages(elapsed_ms, ABSENT_SITE)
+    assert application.is_sequence_logged(SITE_NAMES, log_sequence)
+    coordinator.boot_from_disks(disks)
+    finish_repair(coordinator)
+    assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
+    assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
