@@ -104,7 +104,7 @@ class Node:
     def __init__(self, name, random):
         self.name = name
         self.disk = MemoryDisk(random)
-        self.replica = None
+        self.replica = self.restored_index = None
         self.paused_until_ms = 0
         self.sync_ms = (0.2, 2)  # the range of a disk job's duration
         self.timer_ms = inf
@@ -176,6 +176,7 @@ class RaftCluster:
                 random=Random(self.random.random()),
                 now_ms=self.now_ms,
                 overrides_quorum=overrides_quorum,
+                restored_index=node.restored_index,
                 unix_time_us=10**15 + int(self.now_ms * 1000),
                 read_sensors=lambda: Readings(
                     node.cpu_load,
@@ -292,6 +293,7 @@ class RaftCluster:
             is_expected = node.disk.files.corrupt_keys or self.allows_divergence
             require(is_expected, f"{node.name} diverged: {error}")
             node.disk.open().database.mark_damaged()
+            node.restored_index = None
         self.crash(node.name)
         self.schedule(self.random.uniform(1, 500), lambda: self.start(node.name))
 

@@ -158,7 +158,7 @@ class Election:
     def start_campaign(self, reason: str) -> None:
         raft = self._raft
         self.campaign_reason = reason
-        raft.enter_term(raft.term + 1)
+        raft.enter_term(raft.history.get_campaign_term())
         raft.vote = raft.boot
         self.campaign_count += 1
         self._votes = {raft.name: raft.is_trusted}

@@ -49,7 +49,7 @@ class Follower:
         log = self._raft.log
         is_present = term <= log.base_term if index < log.base_index else log.contains(index, term)
         if not is_present and index <= self._raft.commit_index:
-            # Possible only after a quorum override, or the loss of a majority of the disks.
+            # Possible only after a rollback.
             raise DivergedState(f"committed entry {index} differs from the leader's (term {term})")
         return is_present
 

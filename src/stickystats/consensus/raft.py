@@ -14,7 +14,9 @@ from hashlib import sha256
 from random import Random
 
 from stickystats.consensus.election import Election
+from stickystats.consensus.errors import DivergedState
 from stickystats.consensus.follower import Follower
+from stickystats.consensus.history import HistoryGuard
 from stickystats.consensus.leader import Leader
 from stickystats.consensus.messages import (
     Acknowledgement,
@@ -94,6 +96,7 @@ class Raft:
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
         self.election = Election(self)
+        self.history = HistoryGuard(self)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
 
@@ -111,6 +114,7 @@ class Raft:
                 self.election.extend_timeouts(stall_ms)
 
     def set_connected(self, name: str, is_connected: bool) -> None:
+        self.history.rejected_terms.pop(name, None)  # It may have restarted with another disk.
         if is_connected:
             self.disconnected_names.discard(name)
             self.election.request_pre_vote(name)
@@ -124,6 +128,12 @@ class Raft:
                 self.election.record_leader_loss()
 
     def receive(self, sender: str, message: BaseMessage) -> None:
+        if (
+            self.history.rejected_terms
+            and self.history.is_rejected(sender)
+            and isinstance(message, (Append, PreVoteRequest, VoteRequest))
+        ):
+            return
         if message.term > self.term and not isinstance(message, PreVoteRequest):
             self.enter_term(message.term)
         is_current = message.term == self.term
@@ -136,7 +146,10 @@ class Raft:
                 self.follower = self.follower or Follower(self, sender)
                 self.leader_name = sender
                 self.election.record_leader_contact()
-                self.follower.receive_append(message)
+                try:
+                    self.follower.receive_append(message)
+                except DivergedState as error:
+                    self.history.resolve_conflict(error, sender)
         elif isinstance(message, (Acknowledgement, Rejection)):
             if is_current and self.leader:
                 self.leader.receive_reply(sender, message)

@@ -14,8 +14,18 @@ logger = logging.getLogger(__name__)
 
 # An overridden replica may have forgotten terms, and two leaders must never share one.
 OVERRIDE_TERM_INCREMENT = 1_000_000
+# Two terms that differ by more have an override or a restore between them.
+MIN_TERM_GAP = OVERRIDE_TERM_INCREMENT // 2
 # The required index after an unreadable log, which may have held any entry.
 UNKNOWN_INDEX = 1 << 62
+
+
+def compute_unused_term(term: int, unix_time_us: int) -> int:
+    """Return a term above every one that the group has used since a disk recorded `term`.
+
+    The disk may predate an override or a restore, which only the clock then accounts for.
+    """
+    return max(term + OVERRIDE_TERM_INCREMENT, unix_time_us)
 
 
 class Recovery:
@@ -78,8 +88,7 @@ class Recovery:
         if overrides_quorum and not self.is_trusted:
             logger.warning("quorum override: trusting a disk that may lack committed entries")
             self.is_trusted = True
-            # The disk may predate an earlier override, which only the clock then accounts for.
-            self.term = max(self.term + OVERRIDE_TERM_INCREMENT, unix_time_us)
+            self.term = compute_unused_term(self.term, unix_time_us)
             self.vote = None
         if self.is_trusted:
             self.required_index = 0

@@ -74,13 +74,15 @@ class Replica(Generic[A]):
         random: Random,
         now_ms: float,
         overrides_quorum: bool = False,
+        restored_index: int | None = None,
         unix_time_us: int = 0,
         read_sensors: Callable[[], Readings] = Readings,
     ) -> None:
         """Boot from `disk`, blocking. `random` yields the boot nonce, so it must never repeat.
 
         `overrides_quorum` trusts the disk whatever its age, which can lose committed entries.
-        Its new term is at least `unix_time_us`.
+        `restored_index` is that of the checkpoint that a restore wrote to `disk`, at any time.
+        The first term after either is at least `unix_time_us`.
         """
         peer_names = sorted(set(replica_names) - {name})
         recovery = Recovery(disk, settings, bool(peer_names), overrides_quorum, unix_time_us)
@@ -104,6 +106,8 @@ class Replica(Generic[A]):
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
             self.provenance.restore_checkpoint(recovery.checkpoint)
+            if (index := recovery.checkpoint.index) == restored_index:
+                self.raft.history.record_restore(index, recovery.checkpoint.term, unix_time_us)
         self.checkpoints = Checkpoints(
             self.raft, self.machine, self._overlay, disk, self.provenance
         )
@@ -250,6 +254,8 @@ class Replica(Generic[A]):
         raft.process_inputs()
         if self._leadership_term is not None and (not raft.leader or comparison.is_suspended):
             self._report_leadership_loss()
+        if (restore := raft.history.restore) and raft.commit_index > restore.last_index:
+            raft.history.end_restore(restore)
         if machine.applied_index < raft.commit_index:
             for _ in range(self._get_apply_count()):
                 machine.apply_entry(raft.log.get_entry(machine.applied_index + 1))

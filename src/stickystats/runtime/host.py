@@ -37,6 +37,7 @@ from stickystats.runtime.reinstatement import (
     can_reinstate_files,
     delete_old_copies,
 )
+from stickystats.runtime.restored_index import delete_restored_index, read_restored_index
 from stickystats.runtime.segment_files import SegmentFiles, set_aside_file
 from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
@@ -104,6 +105,7 @@ class Host(Generic[A]):
                 random=Random(os.urandom(32)),
                 now_ms=get_monotonic_ms(),
                 overrides_quorum=overrides_quorum,
+                restored_index=read_restored_index(config.data_directory),
                 unix_time_us=time.time_ns() // 1000,
                 read_sensors=sensors.read_sensors,
             )
@@ -220,6 +222,12 @@ class Host(Generic[A]):
                 "its group's states differ and no majority agrees, so it neither answers nor "
                 "leads; start every replica, or see `cluster resync`"
             )
+        history = self._replica.raft.history
+        for name in filter(history.is_rejected, sorted(history.rejected_terms)):
+            yield (
+                f"the log of {name} lacks entries that this replica has committed; if {name} has "
+                "a disk from before a rollback, start it with an empty data directory"
+            )
         if versions := self._replica.versions.unsupported_versions.values():
             max_version = self._replica.raft.settings.max_protocol_version
             yield describe_unsupported_version(max(versions), max_version)
@@ -285,6 +293,7 @@ class Host(Generic[A]):
 
     def _record_damage(self, error: BaseException) -> None:
         if isinstance(error, DivergedState):
+            delete_restored_index(self._data_directory)  # The leader's checkpoint may have it too.
             self._disk.database.mark_damaged()
         elif isinstance(error, DamagedState):
             assert isinstance(self._disk.database, RecordDatabase)

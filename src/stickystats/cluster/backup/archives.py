@@ -85,6 +85,7 @@ from stickystats.runtime.net.restore_guard import write_restore_marker
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
+from stickystats.runtime.restored_index import write_restored_index
 from stickystats.site.server.backup_marker import write_backup_marker
 from stickystats.site.server.keys_file import load_keys
 from stickystats.site.server.methods import RecordBuild
@@ -202,6 +203,7 @@ def restore_backup(
             copy_private_file(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
             )
+            write_restored_index(work_directory, restored.data_directory)
             if description.role == "coordinator":
                 commands: list[Command] = [ConfirmSites(removed_sites, b"", state.last_attempt)]
                 if client_config_path is not None:

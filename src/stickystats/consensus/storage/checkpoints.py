@@ -15,6 +15,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from stickystats.consensus.errors import DivergedState
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Dispute, Row
 from stickystats.consensus.provenance import Provenance
@@ -216,7 +217,11 @@ class Checkpoints:
             assert raft.follower
             raft.follower.needs_state_transfer = False
             return None
-        self._machine.check_ancestry(checkpoint)
+        try:
+            self._machine.check_ancestry(checkpoint)
+        except DivergedState as error:
+            raft.history.resolve_conflict(error, leader_name)
+            return None
         # One transaction stores the copy and its origins. Otherwise a crash could give it a vote.
         origin_names = self._provenance.merge_origins(checkpoint) | {leader_name}
         checkpoint = replace(checkpoint, origin_names=origin_names)

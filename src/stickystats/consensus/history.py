@@ -1,0 +1,82 @@
+"""Keeps apart the histories of a group from before and after a rollback.
+
+Raft assumes that an index and a term identify an entry, and that a later term has every earlier
+commit. A backup forgets the terms that followed it, and a disk that has them can return.
+"""
+
+import logging
+from typing import TYPE_CHECKING, NamedTuple
+
+from stickystats.consensus.errors import DivergedState
+from stickystats.consensus.recovery import MIN_TERM_GAP, compute_unused_term
+
+if TYPE_CHECKING:
+    from stickystats.consensus.raft import Raft
+
+logger = logging.getLogger(__name__)
+
+
+class Restore(NamedTuple):
+    last_index: int  # This and `last_term` are of the backup.
+    last_term: int
+    first_term: int  # Of the restored group.
+
+
+class HistoryGuard:
+    def __init__(self, raft: "Raft") -> None:
+        self._raft = raft
+        self.restore: Restore | None = None  # Until an entry after the backup is committed.
+        self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
+
+    def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
+        self.restore = Restore(index, term, compute_unused_term(term, unix_time_us))
+
+    def get_campaign_term(self) -> int:
+        """† The first leader after a restore skips every term of the lost history.
+
+        Counterexample: A restored group commits x in term 3. A starts with its disk from before the
+        restore, whose last entry has term 5, and wins the votes of B and C without x.
+
+        The term is raised only after a pre-vote, so a replica that is restored into a running group
+        does not disturb it.
+        """
+        return max(self._raft.term + 1, self.restore.first_term if self.restore else 0)
+
+    def end_restore(self, restore: Restore) -> None:
+        """Call this before the first entry after the backup is applied.
+
+        A restore edits the state, so the entries that followed the backup no longer apply to it.
+        They are committed if a disk from before the restore has won the first election.
+        """
+        self.restore, log = None, self._raft.log
+        if log.contains(restore.last_index, restore.last_term) and (
+            log.get_term(restore.last_index + 1) - restore.last_term <= MIN_TERM_GAP
+        ):
+            raise DivergedState(
+                f"the leader's entry {restore.last_index + 1} is from before the restore"
+            )
+
+    def resolve_conflict(self, error: DivergedState, leader_name: str) -> None:
+        """Raise `error`, to discard the local state, or else stop following `leader_name`.
+
+        † A trusted replica gives up a committed entry only after a quorum override.
+
+        Counterexample: as in `get_campaign_term`, after old copies of every disk were mounted. The
+        group cannot tell that from a reboot, so it reuses terms.
+        """
+        raft = self._raft
+        if not raft.is_trusted or raft.term - self._get_commit_term() > MIN_TERM_GAP:
+            raise error
+        logger.error("%s; not following %s, whose disk has another history", error, leader_name)
+        self.rejected_terms[leader_name] = raft.term
+        raft.follower = raft.leader_name = None
+        raft.election.record_leader_loss()
+
+    def is_rejected(self, name: str) -> bool:
+        """After a commit in a later term, the log of `name` can win no vote, and it is replaced."""
+        if self.rejected_terms.get(name, -1) < self._get_commit_term():
+            self.rejected_terms.pop(name, None)
+        return name in self.rejected_terms
+
+    def _get_commit_term(self) -> int:
+        return self._raft.log.get_term(self._raft.commit_index)

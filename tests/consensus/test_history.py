@@ -1,0 +1,128 @@
+"""A disk from before a rollback returns to a group that has moved on."""
+
+import pytest
+
+from tests.support.memory_disk import Files
+from tests.support.raft_cluster import start_group
+
+
+def commit_commands(cluster, prefix, count):
+    for number in range(count):
+        cluster.commit(b"%b%d" % (prefix, number))
+    cluster.run_for(5000)
+    cluster.settle()
+
+
+def copy_disks(cluster):
+    return {name: node.disk.copy_files() for name, node in cluster.nodes.items()}
+
+
+def mount_disk(cluster, name, files, is_backup=False):
+    cluster.crash(name)
+    node = cluster.nodes[name]
+    node.disk.restore(Files(checkpoint=files.checkpoint, rows=files.rows) if is_backup else files)
+    node.disk.lose_power()
+    node.restored_index = files.checkpoint.index if is_backup else None
+
+
+def roll_back_group(cluster, disks, kept_count, is_backup):
+    for name in cluster.nodes:
+        mount_disk(cluster, name, disks["a" if is_backup else name], is_backup)
+    del cluster.history[kept_count:]
+    cluster.run_for(5000)  # Duplicates of the old messages arrive.
+    cluster.allows_divergence = True
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.settle()
+
+
+def create_lost_history(seed, election_count, lost_count):
+    """Return a group, and its disks after 10 commands and after `lost_count` more."""
+    cluster = start_group(seed=seed)
+    commit_commands(cluster, b"kept", 10)
+    early_disks = copy_disks(cluster)
+    for number in range(election_count):
+        cluster.campaign("bc"[number % 2])
+        cluster.run_for(100)
+        cluster.settle()
+    commit_commands(cluster, b"lost", lost_count)
+    return cluster, early_disks, copy_disks(cluster)
+
+
+def return_old_disk(cluster, late_disks):
+    """Start a follower from `late_disks`, and require that it adopts the group's commands."""
+    expected_commands = [command for command, _ in cluster.history]
+    name = max(set(cluster.nodes) - {cluster.get_leader()})
+    mount_disk(cluster, name, late_disks[name])
+    cluster.start(name)
+    if cluster.nodes[name].replica.term > cluster.nodes[cluster.get_leader()].replica.term:
+        cluster.campaign(name)  # Its term deposes the leader, and any replica may then be first.
+    cluster.run_for(5000)
+    cluster.settle()
+    for node in cluster.nodes.values():
+        assert node.replica.application.get_commands() == expected_commands
+        assert node.name == name or node.disk.set_aside_count == 0
+        assert not any(map(node.raft.history.is_rejected, cluster.nodes))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("election_count", [0, 1, 6])
+@pytest.mark.parametrize(("lost_count", "new_count"), [(1, 30), (30, 1), (2, 2)])
+def test_disk_from_before_a_restore_is_replaced(seed, election_count, lost_count, new_count):
+    cluster, early_disks, late_disks = create_lost_history(seed, election_count, lost_count)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"new", new_count)
+    return_old_disk(cluster, late_disks)
+
+
+def test_disk_from_an_earlier_restore_of_the_same_backup_is_replaced():
+    cluster, early_disks, _ = create_lost_history(0, 0, 1)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"first", 5)
+    late_disks = copy_disks(cluster)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"second", 5)
+    return_old_disk(cluster, late_disks)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("lost_count", "new_count"), [(1, 30), (30, 1), (2, 2)])
+def test_trusted_replicas_keep_their_entries_although_terms_were_reused(
+    seed, lost_count, new_count
+):
+    cluster, early_disks, late_disks = create_lost_history(seed, 6, lost_count)
+    cluster._leaders.clear()  # Old copies of every disk repeat terms.
+    roll_back_group(cluster, early_disks, 10, is_backup=False)
+    commit_commands(cluster, b"new", new_count)
+    return_old_disk(cluster, late_disks)
+
+
+def test_replica_that_is_restored_into_a_running_group_changes_no_term():
+    cluster, early_disks, _ = create_lost_history(0, 0, 1)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"new", 3)
+    name = max(set(cluster.nodes) - {leader := cluster.get_leader()})
+    term = cluster.nodes[leader].replica.term
+    mount_disk(cluster, name, early_disks["a"], is_backup=True)
+    cluster.start(name)
+    cluster.settle()
+    assert cluster.nodes[name].replica.term == term
+    assert cluster.nodes[name].disk.set_aside_count == 0
+
+
+def test_later_disk_in_the_first_election_replaces_the_restored_state():
+    cluster = start_group()
+    commit_commands(cluster, b"kept", 10)
+    backup = cluster.nodes["a"].disk.copy_files()
+    cluster.commit(b"later")
+    cluster.settle()
+    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
+    for name in "ab":
+        mount_disk(cluster, name, backup, is_backup=True)
+    cluster.allows_divergence = True
+    for name in "abc":
+        cluster.start(name)
+    cluster.run_for(5000)
+    cluster.settle()
+    assert [node.disk.set_aside_count > 0 for node in cluster.nodes.values()] == [True, True, False]
+    assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"later"

@@ -1,0 +1,70 @@
+"""A replica of a restored group starts with its data directory from before the restore."""
+
+import shutil
+
+import pytest
+
+from stickystats.cluster.backup.archives import create_backup, restore_backup
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
+from tests.support import ages
+from tests.support.network import run_command, wait_until
+from tests.support.recovery import save_group, start_ages_network
+
+PASSPHRASE = "correct horse battery staple"
+
+
+@pytest.fixture
+def network(create_network, tmp_path):
+    return start_ages_network(create_network, tmp_path, site_count=1, replica_count=1)
+
+
+def get_highest_term(network):
+    statuses = get_cluster_status(network.directory / "coordinator")
+    return max(status.details.get("term", 0) for status in statuses)
+
+
+def restore_coordinator(network, backup_path):
+    """Return the replicas' earlier disks, and their term. The restored replicas stay down."""
+    directory = network.directory / "coordinator"
+    create_backup(directory, backup_path, PASSPHRASE)
+    for _ in range(2):
+        run_command("cluster", "restart", directory, "--node", network.get_leader("coordinator"))
+    network.create_client().create_analyst("before")
+    disks, term = save_group(network, "coordinator"), get_highest_term(network)
+    for name in disks:
+        network.reboot_node(name)
+    shutil.rmtree(directory)
+    client_config_path = network.directory / "client.toml"
+    restore_backup(backup_path, directory, PASSPHRASE, lambda _: None, client_config_path)
+    network.nodes = {node.name: node for node in list_nodes(network.directory)}
+    return disks, term
+
+
+def wait_for_trusted_replicas(network):
+    expected_states = ["follower", "follower", "leader"]
+    wait_until(lambda: sorted(network.get_states("coordinator").values()) == expected_states)
+
+
+def test_old_disk_copies_the_restored_group(network, tmp_path):
+    disks, old_term = restore_coordinator(network, tmp_path / "backup")
+    network.start_all()
+    assert get_highest_term(network) > old_term
+    wait_until(lambda: network.call_api("GET", "/v1/me").status == 200)
+    token = network.create_client().create_analyst("after").token
+    name = network.get_followers("coordinator")[0]
+    network.restore_disk(name, disks[name])
+    network.start_node(name)
+    wait_for_trusted_replicas(network)
+    for node in disks:
+        assert network.call_api("GET", "/v1/me", token=token, node=node).status == 200
+        assert (network.get_data_directory(node) / "damaged").exists() == (node == name)
+
+
+def test_old_disk_in_the_first_election_leaves_equal_replicas(network, tmp_path):
+    disks, _ = restore_coordinator(network, tmp_path / "backup")
+    network.restore_disk("coordinator-r1", disks["coordinator-r1"])
+    network.start_node(*disks)
+    wait_for_trusted_replicas(network)
+    assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
+    for name in disks:
+        assert network.call_api("GET", "/v1/analysts/before", node=name).status == 200
