@@ -26,7 +26,8 @@ class Leader:
         self.machine = SimpleNamespace(state=SiteState(datasets={"people": self.dataset}))
         self.checks, self.votes, self.now_ms, self.copy_ids = {}, [], 0, copy_ids
         self.prompt_results = {}  # By host: how it answers each check at once.
-        self.confirmation = DriftConfirmation(self, "r1", HOSTS, self._start_check)
+        self.hosts = dict(HOSTS)
+        self.confirmation = DriftConfirmation(self, "r1", self.hosts, self._start_check)
         self.advance_time(0)
         for host in HOSTS.values():
             self.answer_check(host, 2 * (UNCHANGED if host in copy_ids else ABSENT))
@@ -369,3 +370,20 @@ def test_unidentified_file_systems_are_not_shared_storage():
     leader.prompt_results["holder"] = "unreachable"
     leader.run_jobs()
     assert leader.votes == []
+
+
+def test_moved_replica_is_asked_on_its_new_host(leader):
+    leader.hosts["r3"] = "new"
+    leader.advance_time(1000)
+    assert set(leader.checks) == {"local", "holder", "new"}
+    leader.answer_check("new", UNCHANGED + CHANGED)
+    assert list(leader.dataset.drifted_hosts) == ["new"]
+
+
+def test_votes_wait_for_a_holder_whose_only_replica_has_moved(leader):
+    leader.hosts["r2"] = "new"
+    leader.prompt_results = dict.fromkeys(["local", "other", "new"], 2 * ABSENT)
+    leader.run_jobs()
+    leader.advance_time(2000)
+    assert (leader.checks, leader.votes) == ({}, [])
+    assert "host holder has checked the source files of people: it has no" in leader.get_problems()

@@ -184,7 +184,7 @@ def test_unreadable_cache_files_do_not_stop_the_boot(replica, tmp_path, monkeypa
     (tmp_path / "upload-records").mkdir()
     (tmp_path / "upload-records" / "00.v1").touch()
     monkeypatch.setattr(Path, "read_bytes", read_bytes := Mock(side_effect=OSError(5, "I/O error")))
-    SourceChecks(replica, tmp_path)
+    SourceChecks(replica, "host", tmp_path)
     UploadReceiver(replica, StoreDirectory(tmp_path), tmp_path)
     assert read_bytes.call_count == 2
 
@@ -194,7 +194,7 @@ def test_threads_of_replaced_source_checks_end_without_a_garbage_collection(repl
         return sum(thread.name.startswith("sources") for thread in threading.enumerate())
 
     async def check_publications():
-        checks, initial_count = SourceChecks(replica, tmp_path), count_threads()
+        checks, initial_count = SourceChecks(replica, "host", tmp_path), count_threads()
         for index in range(10):
             sources = (SourceFile(str(tmp_path / str(index)), 1, b""),)
             await checks.check_sources(methods.CheckSources("people", sources, b""))
@@ -219,7 +219,7 @@ def test_concurrent_publications_each_hash_their_sources_once(replica, tmp_path,
         return monitors[-1]
 
     async def poll_checks():
-        checks = SourceChecks(replica, tmp_path)
+        checks = SourceChecks(replica, "host", tmp_path)
         for name in 3 * "abcd":
             await checks.check_sources(
                 methods.CheckSources("people", (SourceFile(name, 1, b""),), b"")

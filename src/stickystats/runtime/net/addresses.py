@@ -65,6 +65,7 @@ class AddressBook:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self.peers = dict(config.peers)  # Updated in place, since RPC clients share it.
+        self.hosts = {name: parse_address(it)[0] for name, it in self.peers.items()}  # Likewise.
         self._coordinators = dict(config.coordinators)
         self._learned_addresses = self._saved_addresses = read_learned_addresses(config)
         # Of a coordinator: its own move, and those of its connected peers.
@@ -73,7 +74,10 @@ class AddressBook:
             self.moves[config.name] = Move(config.site_address, config.format_api_origin())
 
     def set_address(self, name: str, address: str) -> None:
-        (self.peers if name in self.peers else self._coordinators)[name] = address
+        if name in self.peers:
+            self.peers[name], self.hosts[name] = address, parse_address(address)[0]
+        else:
+            self._coordinators[name] = address
 
     def get_coordinator_names(self) -> set[str]:
         """Return the replicas that a site dials, with those that were added since it joined."""

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from functools import partial
 
 from stickystats.consensus.interface import Group
-from stickystats.runtime.config import NodeConfig, parse_address
+from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
 from stickystats.runtime.memory import enlarge_young_generation, trim_heap_periodically
@@ -72,7 +72,7 @@ def _start_services(
 ) -> Host[Participant]:
     keys = load_keys(config)
     genesis = decode_genesis(read_genesis(config.genesis_file))
-    host_names = {name: parse_address(address)[0] for name, address in config.peers.items()}
+    host_names = transport.addresses.hosts
 
     def start_job(job: DrawJob) -> None:
         drift_monitor.begin_job(job)
@@ -107,7 +107,7 @@ def _start_services(
     uploads = UploadReceiver(replica, stores, config.data_directory)
     store_sync = StoreSync(replica, stores, uploads, peers, task_group)
     host.is_ready = store_sync.can_lead
-    source_checks = SourceChecks(replica, config.data_directory)
+    source_checks = SourceChecks(replica, host_names[config.name], config.data_directory)
     routes = SourceRoutes(host_names, peers)
     routes.register_methods(transport)
     drift_monitor = DriftMonitor(

@@ -107,9 +107,17 @@ class _Watch:
     dataset: str
     source_version: int
     sources: tuple[SourceFile, ...]
+    hosts: dict[str, str]  # By replica.
     holders: SourceHolders
     probes: list[_Probe]
     batches: deque[_Batch]  # Those that wait for checks, oldest first.
+
+    def set_hosts(self, hosts: Mapping[str, str]) -> None:
+        """Keep the reports, some of which may be proposed and not applied yet."""
+        self.hosts, probes = dict(hosts), {probe.host: probe for probe in self.probes}
+        distinct_hosts = list(dict.fromkeys(hosts.values())) if self.sources else []
+        self.probes = [probes.get(host) or _Probe(host) for host in distinct_hosts]
+        self.holders.set_hosts(distinct_hosts)
 
     def needs_host(self, host: str) -> bool:
         """Return False if the other hosts' checks already suffice for the oldest batch."""
@@ -136,7 +144,7 @@ class DriftConfirmation:
     def __init__(
         self, replica: Replica, name: str, hosts: Mapping[str, str], start_check: StartCheck
     ) -> None:
-        """`hosts` has the host of every replica, including this one, which is `name`."""
+        """`hosts` has the host of every replica, including `name`. A peer's changes if it moves."""
         self._replica = replica
         self._hosts = hosts
         self._local_host = hosts[name]
@@ -265,15 +273,17 @@ class DriftConfirmation:
     def _get_watch(self, name: str) -> _Watch:
         dataset, watch = self._replica.machine.state.datasets[name], self._watches.get(name)
         if watch is None or watch.source_version != dataset.source_version:
-            hosts = list(dict.fromkeys(self._hosts.values())) if dataset.sources else []
             watch = self._watches[name] = _Watch(
                 name,
                 dataset.source_version,
                 dataset.sources,
-                SourceHolders(dataset, hosts),
-                list(map(_Probe, hosts)),
+                {},
+                SourceHolders(dataset, list(self._hosts.values()) if dataset.sources else []),
+                [],
                 watch.batches if watch else deque(),
             )
+        if watch.hosts != self._hosts:
+            watch.set_hosts(self._hosts)
         return watch
 
     def _list_timed_probes(self) -> list[tuple[_Watch, _Probe]]:

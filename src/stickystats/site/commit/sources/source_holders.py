@@ -70,6 +70,10 @@ class SourceHolders:
         self.reports |= dataset.source_reports
         self._update_readers()
 
+    def set_hosts(self, hosts: Collection[str]) -> None:
+        self._hosts = hosts
+        self._update_readers()
+
     def record_result(self, result: SourceReport) -> str:
         """Return why the check is incomplete, or an empty string."""
         report, error = merge_report(self.reports.get(result.host), result, self._sources)

@@ -111,8 +111,9 @@ class _SourceCheck:
 
 
 class SourceChecks:
-    def __init__(self, replica: SiteReplica, data_directory: Path) -> None:
+    def __init__(self, replica: SiteReplica, host: str, data_directory: Path) -> None:
         self._replica = replica
+        self._host = host
         self._path = data_directory / VERIFIED_FILES_NAME
         # By dataset: its bound sources, and those that are about to be bound.
         self._checks: dict[str, list[_SourceCheck]] = {}
@@ -128,7 +129,10 @@ class SourceChecks:
 
     async def check_sources(self, request: CheckSources) -> CheckProgress:
         check = self._get_check(request.dataset, request.sources)
-        return await check.poll_check(request.check_id, request.is_for_vote)
+        result = await check.poll_check(request.check_id, request.is_for_vote)
+        if isinstance(result, SourceReport):
+            return msgspec.structs.replace(result, host=self._host)
+        return result
 
     async def run(self) -> None:
         """Keep the digests of the bound sources known, on followers too, and audit them."""

@@ -5,10 +5,10 @@ for as long as that link is cut.
 """
 
 import asyncio
-from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
 
+from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.sources.drift import CheckResult
@@ -33,12 +33,10 @@ class ForwardSourceCheck(Request[CheckResult], frozen=True):
 
 class SourceRoutes:
     def __init__(self, hosts: Mapping[str, str], peers: Mapping[str, Channel]) -> None:
-        """`hosts` has the host of every replica, and `peers` a channel to each other one."""
+        """`hosts` has every replica's current host, and `peers` a channel to each other one."""
         self._hosts = hosts
         self._peers = peers
-        self._names_by_host = {
-            host: deque(name for name in peers if hosts[name] == host) for host in hosts.values()
-        }
+        self._names = list(peers)  # In the order in which they are tried.
         self._forwarded_hosts: set[str] = set()  # Their latest result was a forwarded one.
 
     def register_methods(self, transport: Transport) -> None:
@@ -46,15 +44,17 @@ class SourceRoutes:
 
     async def call_host(self, host: str, request: CheckSources) -> CheckResult:
         """Return the first result of any route. Their calls poll one check, by `check_id`."""
+        if not (names := self._list_replicas(host)):
+            return "unreachable"  # Its last replica has moved since the check began.
         direct_call = asyncio.create_task(self._call_directly(host, request))
         pending = {direct_call}
         try:
             if host not in self._forwarded_hosts:
                 await asyncio.wait(pending, timeout=FORWARDING_DELAY_S)
             if not direct_call.done() or direct_call.result() == "unreachable":
-                forwarded = ForwardSourceCheck(self._names_by_host[host][0], request)
+                forwarded = ForwardSourceCheck(names[0], request)
                 pending.update(
-                    asyncio.create_task(_request_forwarding(channel, forwarded))
+                    asyncio.create_task(_request_forwarding(channel, forwarded, host))
                     for name, channel in self._peers.items()
                     if self._hosts[name] != host
                 )
@@ -72,6 +72,9 @@ class SourceRoutes:
             for call in pending:
                 call.cancel()
 
+    def _list_replicas(self, host: str) -> list[str]:
+        return [name for name in self._names if self._hosts[name] == host]
+
     async def _forward_check(self, forwarded: ForwardSourceCheck) -> CheckResult:
         if forwarded.replica not in self._peers:
             raise ValueError(f"{forwarded.replica!r} is not a peer of this replica")
@@ -79,16 +82,23 @@ class SourceRoutes:
 
     async def _call_directly(self, host: str, request: CheckSources) -> CheckResult:
         """Any replica on a host answers for it. One that failed is tried last the next time."""
-        names = self._names_by_host[host]
-        for name in list(names):
+        for name in self._list_replicas(host):
+            if self._hosts[name] != host:
+                continue  # It has moved during the previous call.
             try:
                 return await call_method(self._peers[name], request, CHECK_TIMEOUT_S)
             except RpcError:
-                names.rotate(-1)
+                self._names.remove(name)
+                self._names.append(name)
         return "unreachable"
 
 
-async def _request_forwarding(channel: Channel, forwarded: ForwardSourceCheck) -> CheckResult:
+async def _request_forwarding(
+    channel: Channel, forwarded: ForwardSourceCheck, host: str
+) -> CheckResult:
+    """The forwarder may know of a move that this replica has missed, or miss one itself."""
     with suppress(RpcError):
-        return await call_method(channel, forwarded, CHECK_TIMEOUT_S)
+        result = await call_method(channel, forwarded, CHECK_TIMEOUT_S)
+        if not isinstance(result, SourceReport) or result.host in (host, ""):  # 0.7.0 names none.
+            return result
     return "unreachable"
