@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from stickystats.protocol.messages import ABORTED
 from stickystats.protocol.times import format_time
 from stickystats.query.identity import list_drawn_ids
 from stickystats.query.statistics.codec import decode_statistic
@@ -105,6 +106,8 @@ def merge_events(events: Iterable[StoredEvent]) -> Iterator[AuditRecord]:
     for sequence, chain_hash, encoded in events:
         event = decode_audit_event(encoded)
         kind, key = REQUEST_KINDS.get(event.kind, event.kind), (event.dataset, event.attempt)
+        if event.kind == "refuse" and event.detail.startswith(f"{ABORTED}:"):
+            kind = "abort"  # It arrived before the vote.
         record = AuditRecord(sequence, chain_hash, kind, event, event)
         if event.kind == "prepare":
             pending[key] = record

@@ -5,9 +5,10 @@ majority of replicas before it leaves, a repeated or regrouped call gets the sam
 deposed leader can repeat old answers but never make up new ones.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeGuard
 
 from msgspec.structs import replace
 
@@ -28,12 +29,14 @@ from stickystats.site.state.commands import (
     AnyAttemptEntry,
     AttemptBatch,
     CommitAttempt,
+    PrepareAttempt,
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.recovery.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
+INTERRUPTED_REFUSAL = Refusal(messages.ABORTED, "the attempt was aborted before the vote")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
 REPEAT_CALL_PREFIX = b"repeat of "
 MAX_PENDING_REPEATS = 128
@@ -191,8 +194,32 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
+            pending.steps += self._refuse_evaluated_attempts(dataset, body, time_ms)
             pending.steps += plan_abort(dataset, body, time_ms, pending.is_below_floor)
         self._log_call(pending)
+
+    def _refuse_evaluated_attempts(
+        self, dataset: Dataset, abort: Abort, time_ms: int
+    ) -> Iterator[PrepareAttempt]:
+        """Yield a no vote on each attempt in `abort` that this site may have started to evaluate.
+
+        Only a vote puts the analyst and the definitions into the audit trail.
+        """
+        numbers = set(abort.attempts) - dataset.in_doubt_draws.keys()
+        for pending in self._calls.values():
+            body = pending.body
+            if (
+                not isinstance(body, Prepare)
+                or body.dataset != abort.dataset
+                or pending.is_proposed
+            ):
+                continue
+            if requests := tuple(item for item in body.requests if item.attempt in numbers):
+                call = replace(body, requests=requests)  # A delegated call has no steps yet.
+                for step in pending.steps or self._planner.plan_call(call, time_ms, {}):
+                    entry = step.entry if isinstance(step, DrawJob) else step
+                    if _is_first_vote(entry) and entry.attempt in numbers:
+                        yield replace(entry, refusal=INTERRUPTED_REFUSAL)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
         self._run_steps(pending, self._planner.plan_call(body, self._get_time_ms(), drafts))
@@ -251,6 +278,10 @@ def _get_states(dataset: Dataset, call: Commit) -> set[str]:
         attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
         for number in call.attempts
     }
+
+
+def _is_first_vote(step: _Step) -> TypeGuard[PrepareAttempt]:
+    return isinstance(step, PrepareAttempt) and not (step.supersedes or step.signed_attempt)
 
 
 def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAttempt]:

@@ -5,6 +5,7 @@ import pytest
 from stickystats.coordinator.commit.scheduling import scheduler as limits
 from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.scheduling.scheduler import Scheduler
+from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.model import Request, Requester
 from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES
 from stickystats.query.statistics.weight import MAX_LIGHT_VALUES
@@ -146,3 +147,13 @@ def test_attempts_with_events_have_their_own_limits():
     others = [queue.add("ana", HEAVY), queue.add("ben", definition=definition)]
     started = queue.start_all()
     assert started == [flood[0], *others, *flood[1 : limits.MAX_ANALYST_EVENT_ATTEMPTS]]
+
+
+def test_abort_does_not_wait_for_the_analysts_heavy_attempts():
+    queue = Queue()
+    *_, cancelled = [queue.add("ana", HEAVY) for _ in range(20)]
+    assert cancelled not in queue.start_all()
+    queue.scheduler.remove(cancelled)
+    cancelled.withdrawal = CANCELLED_REFUSAL
+    queue.scheduler.add(cancelled, queue.now_ms)
+    assert queue.start_all() == [cancelled]

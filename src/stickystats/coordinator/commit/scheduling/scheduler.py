@@ -40,7 +40,8 @@ _QueueKey = tuple[str, Lane]  # With the analyst.
 
 
 def select_lane(request: Request) -> Lane:
-    if not is_heavy_release(request.definitions, request.value_count):
+    """An abort is light, so that what a cancelled request holds never waits for other work."""
+    if request.withdrawal or not is_heavy_release(request.definitions, request.value_count):
         return "light"
     return "events" if any(map(has_events, request.definitions)) else "heavy"
 
@@ -101,7 +102,8 @@ class Scheduler:
         size_bytes = site_count * sum(map(len, request.votes.signatures.values()))
         if lane == "light":
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
-        size_bytes += site_count * (request.size_bytes + reply_bytes)
+        if not request.withdrawal:
+            size_bytes += site_count * (request.size_bytes + reply_bytes)
         self._active[request.attempt] = (lane, size_bytes)
         self._update_usage(request, lane, size_bytes, 1)
         return lane
