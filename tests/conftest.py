@@ -1,7 +1,7 @@
 from contextlib import ExitStack
 
 import pytest
-from hypothesis import settings
+from hypothesis import HealthCheck, settings
 
 # These start first, so that none runs alone at the end.
 SLOW_PATHS = (
@@ -19,13 +19,22 @@ SLOW_PATHS = (
 # These have no fixture of module scope, and are too slow for one worker.
 SPLIT_PATHS = (
     "tests/recovery/test_cold_start.py",
+    "tests/recovery/test_command_faults.py",
     "tests/recovery/test_start_faults.py",
     "tests/simulation/test_simulation.py",
 )
 
 # The default deadline times each example, and so fails on a busy machine.
-settings.register_profile("untimed", settings.default, deadline=None)
-settings.load_profile("untimed")
+# `--hypothesis-profile explore` tries other examples in each run.
+settings.register_profile(
+    "explore",
+    deadline=None,
+    database=None,
+    derandomize=False,
+    suppress_health_check=[HealthCheck.too_slow],
+)
+settings.register_profile("seeded", settings.get_profile("explore"), derandomize=True)
+settings.load_profile("seeded")
 
 
 @pytest.fixture

@@ -42,8 +42,8 @@ def test_chart_is_grouped_by_either_axis_and_exported(page, network):
     svg = ElementTree.parse(download_file(page, "Download SVG")).getroot()
     texts = [element.text for element in svg.findall("{*}text")]
     assert texts[0] == "Count by sex and ward"
-    groups = [text.removeprefix("ward ") for text in texts if text.startswith("ward ")]
-    assert groups == [*WARDS, "(null)"]
+    _, *headings = [element.text for element in svg.findall("{*}text[@font-weight='bold']")]
+    assert headings == [f"ward {name}" for name in (*WARDS, "(null)")]
     assert [text.split()[0] for text in texts if re.search(r" \(.* to ", text)] == grouped_counts
     pixels = (imread(download_file(page, "Download PNG")) * 255).round().astype(int)
     assert pixels.shape[:2] == (2 * int(svg.get("height")), 2 * int(svg.get("width")))

@@ -2,11 +2,12 @@
 
 import csv
 import json
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from stickystats.client.errors import Unavailable
+from stickystats.client.errors import InvalidRequest, Unavailable
 from tests.support.api import build_count, check_problem
 from tests.support.network import run_command, start_network, wait_until
 
@@ -106,8 +107,15 @@ def test_token_expires(network):
     assert "active until 2999-01-01 00:00 UTC" in run_command("analyst", "show", "alan").stdout
 
     client = network.create_client()
-    token = client.replace_token("alan", expires_at=datetime.now(UTC) + timedelta(seconds=3)).token
+    token = client.replace_token("alan", expires_at=datetime.now(UTC) + timedelta(days=1)).token
     assert network.call_api("GET", "/v1/me", token=token).status == 200
+
+    def issue_expiring_token():
+        with suppress(InvalidRequest):  # The time has passed before the call arrived.
+            expires_at = datetime.now(UTC) + timedelta(seconds=2)
+            return client.replace_token("alan", expires_at=expires_at).token
+
+    token = wait_until(issue_expiring_token)
     wait_until(lambda: client.get_analyst("alan").token_state == "expired")
     response = network.request_release([build_count(8)], token=token)
     assert "expired at" in check_problem(response, 401, "unauthenticated")["detail"]

@@ -20,6 +20,7 @@ from stickystats.runtime.net.certificates import create_authority
 from stickystats.runtime.net.rpc import RpcError
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import start_proxy, stop_groups
+from tests.support.timeouts import check_timeout_error
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +42,12 @@ def operator(coordinator_directory, tmp_path):
 
 def get_site(operator, name):
     return next(site for site in operator.get_overview().sites if site.name == name)
+
+
+def check_join_error(pattern, *arguments, **options):
+    return check_timeout_error(
+        JoinError, pattern, lambda timeout_s: init_site(*arguments, **options, timeout_s=timeout_s)
+    )
 
 
 def test_invitation_admits_one_set_of_keys_and_repeats_are_harmless(operator, tmp_path):
@@ -98,8 +105,7 @@ def test_expired_replaced_and_revoked_invitations_are_refused(operator, tmp_path
     operator.remove_site("late")
     current = operator.invite_site("late", tmp_path / "3.json")
     for invitation in (expired, revoked):
-        with pytest.raises(JoinError, match=r"revoked or replaced|not the current one"):
-            init_site(directory, invitation, timeout_s=1)
+        check_join_error(r"revoked or replaced|not the current one", directory, invitation)
     assert init_site(directory, current) == member
 
 
@@ -109,10 +115,8 @@ def test_invitation_is_bound_to_its_name_and_to_the_coordinator(operator, tmp_pa
     with pytest.raises(JoinError, match="not the current one of site 'other'"):
         init_site(tmp_path / "renamed", replace(invitation, site="other"))
     authority = create_authority("coordinator").certificate.decode()
-    with pytest.raises(JoinError, match="certificate verify failed"):
-        init_site(
-            tmp_path / "site", replace(invitation, coordinator_authority=authority), timeout_s=1
-        )
+    other = replace(invitation, coordinator_authority=authority)
+    check_join_error("certificate verify failed", tmp_path / "site", other)
     with pytest.raises(ValueError, match="another network"):
         init_site(tmp_path / "site", invitation)
     assert get_site(operator, "bound").state == "invited"
@@ -122,11 +126,9 @@ def test_join_is_retried_with_the_same_keys_after_a_proxy_refusal(operator, tmp_
     invitation = operator.invite_site("proxied", tmp_path / "invitation.json")
     directory = tmp_path / "site"
     with start_proxy(invitation.coordinators.values()) as proxy:
-        with pytest.raises(JoinError, match="407") as error:
-            init_site(
-                directory, invitation, 1, proxy=proxy.url.replace("secret", "typo"), timeout_s=1
-            )
-        assert "typo" not in str(error.value)
+        proxy_url = proxy.url.replace("secret", "typo")
+        error = check_join_error("status 407", directory, invitation, 1, proxy=proxy_url)
+        assert "typo" not in str(error)
         member = read_member(directory)
         with pytest.raises(ValueError, match="already has replicas"):
             init_site(directory, invitation, replica_count=3)
@@ -159,8 +161,7 @@ def test_removed_site_is_disconnected_until_it_is_invited_again(operator, tmp_pa
     wait_until(lambda: log_path.read_text().count("is not certified by the authority") >= 3)
     assert get_site(operator, "removed").state == "removed"
     wait_until(lambda: "no connection" in run_command("cluster", "status", directory).stdout)
-    with pytest.raises(JoinError, match="revoked or replaced"):
-        init_site(directory, invitation, timeout_s=1)
+    check_join_error("revoked or replaced", directory, invitation)
 
     init_site(directory, operator.invite_site("removed", tmp_path / "2.json"))
     wait_until(lambda: get_site(operator, "removed").state == "connected")

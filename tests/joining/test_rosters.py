@@ -172,7 +172,9 @@ def test_replacing_a_site_finishes_decided_releases_without_the_added_one(networ
 def test_forced_removal_delays_releases_until_the_site_is_dropped(network):
     operator, statistic = get_operator(network), ages.create_new_count()
     operator.remove_site("site-03", is_forced=True)
-    assert network.request_release([statistic], wait_s=0.5).json()["waiting_for"] == ["site-03"]
+    wait_until(
+        lambda: network.request_release([statistic], wait_s=0).json()["waiting_for"] == ["site-03"]
+    )
     operator.change_roster("people", dropped_sites=["site-03"])
     for site in ("site-01", "site-02"):
         approve_all(network.directory / site)

@@ -47,8 +47,9 @@ def iterate_failures(server, directory, *command):
         yield status == 0
 
 
+@pytest.mark.parametrize("command", ["create", "restore"])
 def test_backup_stays_usable_and_restore_can_be_repeated(
-    server, create_network, tmp_path, monkeypatch
+    server, create_network, tmp_path, monkeypatch, command
 ):
     monkeypatch.setattr(encryption, "ARGON2_MEMORY_BYTES", ARGON2_MEMORY_BYTES)
     network = start_ages_network(
@@ -68,9 +69,11 @@ def test_backup_stays_usable_and_restore_can_be_repeated(
         shutil.rmtree(target)
 
     check_and_delete_target()
-    for _ in iterate_failures(server, root, backup.create_backup, directory, path, PASSPHRASE):
-        restore_group(path, target)
-        check_and_delete_target()
+    if command == "create":
+        for _ in iterate_failures(server, root, backup.create_backup, directory, path, PASSPHRASE):
+            restore_group(path, target)
+            check_and_delete_target()
+        return
     for has_succeeded in iterate_failures(server, root, restore_group, path, target):
         if not (target / "group.toml").exists() or (target / ".incomplete" / "moved").exists():
             assert not has_succeeded

@@ -14,6 +14,7 @@ from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import approve_all, get_operator, list_approvals
 from tests.support.recovery import restore_coordinator_on_exit, start_ages_network
+from tests.support.timeouts import shorten_coordinator_timeout
 
 SITE, DROPPED_SITE = "site-01", "site-02"
 
@@ -117,7 +118,8 @@ def test_repair_reports_a_drop_whose_activation_no_site_has_recorded(
             (approval,) = wait_until(lambda: list_approvals(network.directory / SITE))
             with monkeypatch.context() as patch, pytest.raises(CoordinatorTimeout):
                 patch.setattr(StewardClient, "call_leader", call_with_closed_relay)
-                operations.approve_offer(network.directory / SITE, approval.digest, timeout_s=3)
+                shorten_coordinator_timeout(patch, 3)
+                operations.approve_offer(network.directory / SITE, approval.digest)
             wait_until(lambda: is_drop_active(network))
             network.kill_node(f"{SITE}-r1")
             is_open.set()

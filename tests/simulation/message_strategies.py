@@ -24,7 +24,8 @@ def _convert_type(info, values_by_field):
 
     match info:
         case inspect.StructType() | inspect.NamedTupleType():
-            return st.builds(info.cls, *(_convert_field(f, values_by_field) for f in info.fields))
+            fields = {field.name: _convert_field(field, values_by_field) for field in info.fields}
+            return st.builds(info.cls, **fields)
         case inspect.UnionType():
             return st.one_of([convert(member) for member in info.types])
         case inspect.IntType():

@@ -172,8 +172,13 @@ def assert_release_waits(network, host):
     statistics = [create_new_count()]
     network.request_release(statistics, wait_s=0)
     wait_for_problem(network, f"releases wait until host {host} has checked")
-    response = network.request_release(statistics, wait_s=1)
-    assert (response.status, response.json()["waiting_for"]) == (202, ["site-01"])
+
+    def is_waiting_for_the_site():
+        response = network.request_release(statistics, wait_s=1)
+        assert response.status == 202
+        return response.json()["waiting_for"] == ["site-01"]
+
+    wait_until(is_waiting_for_the_site)
     return statistics
 
 

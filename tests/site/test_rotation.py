@@ -22,6 +22,7 @@ from tests.support.ages import (
     write_rows,
 )
 from tests.support.network import wait_until
+from tests.support.timeouts import shorten_coordinator_timeout
 
 
 def test_rotation_charges_only_the_site_that_rotated(network):
@@ -141,10 +142,11 @@ def test_budget_changes_apply_to_the_next_request(network):
     assert get_settled_budgets(network)["site-02"] == expected
 
 
-def test_publication_reaches_a_coordinator_that_was_down(network):
+def test_publication_reaches_a_coordinator_that_was_down(network, monkeypatch):
     network.kill_node(*network.get_names("coordinator"))
+    shorten_coordinator_timeout(monkeypatch, 2)
     with pytest.raises(CoordinatorTimeout, match="site-01 has saved snapshot s2"):
-        publish_rows(network, "site-01", "s2", 11, timeout_s=2)
+        publish_rows(network, "site-01", "s2", 11)
     network.start_all()
     wait_until(lambda: request_new_counts(network)["site-01"] == ("s2", 11))
 

@@ -1,0 +1,23 @@
+# Tests that failed only in some runs
+
+CI refused two submissions for one test each, and did not name it. A full run at a load average of 60 to 100 had three failures
+that depend on chance, besides the [fault run](../fault-tests.md).
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_decoder_raises_only_its_declared_errors[entry]` | Its strategy passed positional arguments to a struct that takes only keywords. One of about 60 entry types has one, so 100 examples rarely reach it. Hypothesis draws constants from the source, so any edit changes the examples, even with a fixed seed. | Keyword arguments |
+| `test_chart_is_grouped_by_either_axis_and_exported`, in both browsers | It took every SVG line that starts with "ward " for a heading. The caption ends with "by sex and ward (rho=0.001)", and wraps at a width that follows the noisy counts. | It selects the bold lines. |
+
+These were found by reading, and were not seen to fail:
+
+| Test | Risk | Fix |
+|---|---|---|
+| All of Hypothesis | Without `CI`, each run had other examples, and generation was timed. | The profile is seeded and untimed. `--hypothesis-profile explore` tries others. |
+| Four refused joins | The expected error had to arrive within 1 s. | `check_timeout_error` repeats the call with a longer timeout. It must fail each time. |
+| Two waits for the coordinator | The short timeout also applied to the upload and to the election. | It applies only to that wait. |
+| `test_token_expires` | Two calls had to finish within 3 s. | One token is checked before a distant expiry, and another after a near one. |
+| Two checks of `waiting_for` | The coordinator had 0.5 s or 1 s to single out a site. | They wait for the condition. |
+| `test_backup_stays_usable_and_restore_can_be_repeated` | It took 600 s at a load average of 70. | Its two loops are two tests. |
+
+`test_hostile_body_is_refused_within_the_cpu_cap` is unchanged. It measures CPU time, and its costliest body took 0.14 s of the
+allowed 1 s at a load average of 40.
