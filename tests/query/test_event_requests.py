@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.server.canonicalization import canonicalize_inline
-from stickystats.coordinator.server.summaries import format_request
+from stickystats.coordinator.server.saved_requests import format_request
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_statistic_id
@@ -66,7 +66,8 @@ def validate_at_site(definition, schema=SCHEMA):
 
 def define_saved_request(definition, schema=SCHEMA):
     entry = SimpleNamespace(dataset="any", network_snapshot_id=bytes(32), definitions=[definition])
-    return define_body(format_request(entry, encode_schema(schema), b""), schema)[0].definition
+    arguments = ([encode_schema(schema)], b"", CURRENT_FORM_VERSION, lambda _: VOCABULARY)
+    return define_body(format_request(entry, *arguments), schema)[0].definition
 
 
 def test_definition_is_golden():
@@ -186,6 +187,39 @@ def test_description_needs_no_schema():
 def test_saved_request_has_the_same_definition():
     definition = define_statistic(MEAN | {"by": AXES}).definition
     assert define_saved_request(definition) == definition
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "(birth_year <= 2030) = exists(labs)",
+        "(birth_year > 2030) = (exists(labs) AND exists(drugs))",
+        "exists(drugs d WHERE d.end <> '9999-12-31')",
+        "first(drugs).start < '0001-01-01' OR first(drugs).end - 9000000 > '2020-01-01'",
+        "step60 > 1",
+    ],
+)
+def test_saved_request_of_an_unusual_condition_has_the_same_definition(where):
+    define = {"step0": "count(labs)"}
+    define |= {f"step{n + 1}": f"if(birth_year = {1900 + n}, {n}, step{n})" for n in range(60)}
+    definition = define_statistic({"where": where}, define=define).definition
+    assert define_saved_request(definition) == definition
+
+
+def test_saved_request_whose_text_exceeds_a_limit_is_the_source():
+    ranges = [f"v BETWEEN {n} AND {n}.5" for n in range(3000)]
+    define = {
+        "v": "first(labs).value",
+        "a": " OR ".join(ranges[::2]),
+        "b": " OR ".join(ranges[1::2]),
+    }
+    source = encode_body({"where": "a OR b"}, define)
+    definition = define_body(source)[0].definition
+    entry = SimpleNamespace(dataset="any", network_snapshot_id=bytes(32), definitions=[definition])
+    with pytest.raises(InvalidRequest, match="no equivalent request can be written"):
+        format_request(entry, [encode_schema(SCHEMA)], b"")
+    body = format_request(entry, [encode_schema(SCHEMA)], source)
+    assert json.loads(body)["statistics"] == json.loads(source)["statistics"]
 
 
 def test_saved_requests_of_random_expressions_have_the_same_definitions():

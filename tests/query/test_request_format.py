@@ -7,7 +7,7 @@ import random
 import pytest
 
 from stickystats.coordinator.server.canonicalization import canonicalize_body
-from stickystats.coordinator.server.summaries import format_request
+from stickystats.coordinator.server.saved_requests import format_request
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.query.errors import TooLarge
 from stickystats.query.limits import MAX_BODY_BYTES, MAX_WHERE_BYTES
@@ -72,7 +72,7 @@ def test_request_near_the_body_limit_round_trips():
     where = " OR ".join(f"size={i} AND day>'{DAYS[i]}'" for i in range(1200))
     statistic = build_statistic(SCHEMA, where=where + " OR size<-5 AND day<'1950-01-01'")
     entry = CatalogueEntry(b"", "patients", bytes(32), (encode_statistic(statistic),) * 13)
-    body = format_request(entry, encode_schema(SCHEMA), b"")
+    body = format_request(entry, [encode_schema(SCHEMA)], b"")
     result = canonicalize_body(body, encode_schema(SCHEMA), Pooling("rho", 1))
     assert result.definitions == entry.definitions
 
@@ -82,7 +82,7 @@ def test_request_above_the_body_limit_is_refused():
     definition = encode_statistic(build_statistic(SCHEMA, where=where))
     entry = CatalogueEntry(b"", "patients", bytes(32), (definition,) * 50)
     with pytest.raises(TooLarge, match="read the release by its id"):
-        format_request(entry, encode_schema(SCHEMA), b"")
+        format_request(entry, [encode_schema(SCHEMA)], b"")
 
 
 @pytest.mark.parametrize(

@@ -31,8 +31,12 @@ def create_schema(sex_values=("female", "male"), extra_text=""):
     return encode_schema(parse_schema(text + extra_text))
 
 
-def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None):
-    """Run the API's parser on the state of `backend.machine`."""
+def build_admit_command(*arguments, **options):
+    return parse_request(*arguments, **options)[0]
+
+
+def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None):
+    """Run the API's parser on `backend.machine`. Return the command and the response's form."""
 
     async def run_job(analyst, size_bytes, job, **options):
         if on_job:
@@ -42,7 +46,7 @@ def build_admit_command(backend, body, analyst=ADMINISTRATOR, key=None, on_job=N
     request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
     parser = BodyParser(backend, SimpleNamespace(run_job=run_job))
     caller = SimpleNamespace(name=analyst, token_hash=None)
-    return asyncio.run(parser.build_command(caller, request, key))[0]
+    return asyncio.run(parser.build_command(caller, request, key))[0], request.selected_body
 
 
 class CoordinatorLog(Replayer):

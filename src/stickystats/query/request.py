@@ -13,7 +13,6 @@ from stickystats.query.canonical.filters import NO_FILTER, FilterEncoder
 from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION
 from stickystats.query.canonical.normal_form import Normalizer
 from stickystats.query.canonical.predicate import TRUE, Predicate, count_nodes
-from stickystats.query.canonical.predicate_codec import encode_where
 from stickystats.query.errors import (
     ExpressionTooLong,
     InvalidRequest,
@@ -46,6 +45,7 @@ from stickystats.query.limits import (
 from stickystats.query.request_axes import build_axes, build_measure
 from stickystats.query.schema.model import Schema
 from stickystats.query.scopes import ColumnScope, EventScope, Scope
+from stickystats.query.statistics.axis_orders import get_axis_key
 from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic, encode_with_filter
 from stickystats.query.statistics.margins import resolve_cost
@@ -342,14 +342,8 @@ def _sort_axes(axes: list[Axis]) -> tuple[tuple[Axis, ...], tuple[int, ...]]:
     """Return `axes` in canonical order, and the index in `axes` of each."""
     indexes = list(range(len(axes)))
     if len(axes) > 1:
-        indexes.sort(key=lambda index: _get_axis_key(axes[index]))
+        indexes.sort(key=lambda index: get_axis_key(axes[index]))
     return tuple([axes[index] for index in indexes]), tuple(indexes)
-
-
-def _get_axis_key(axis: Axis) -> tuple[bool, str, list[bytes]]:
-    if isinstance(axis, CasesAxis):
-        return True, "", list(map(encode_where, axis.cases))
-    return False, axis.column, []
 
 
 def _check_request(request: ReleaseRequest) -> None:

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from stickystats.coordinator.server.summaries import format_request
+from stickystats.coordinator.server.saved_requests import format_request
 from stickystats.query.limits import MAX_BODY_BYTES
 from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
 from tests.simulation import fixtures
@@ -41,7 +41,7 @@ def test_request_falls_back_to_the_admitted_statistics(monkeypatch, has_source, 
         {"purpose": "confidential", "statistics": [count | {"where": where}] * 50}
     )
     entry = archive.get_catalogue_entry(number)
-    body = format_request(entry, schema, archive.get_source(number) if has_source else b"")
+    body = format_request(entry, [schema], archive.get_source(number) if has_source else b"")
     assert len(body) <= MAX_BODY_BYTES
     assert b"confidential" not in body
     assert save_release(json.loads(body)) == number

@@ -54,6 +54,11 @@ class ParsedBody(msgspec.Struct):
         max_bytes = BASE_DEFINITION_BYTES + DEFINITION_BYTES_PER_BODY_BYTE * body_size_bytes
         return sum(map(len, self.canonical.definitions)) > max_bytes
 
+    def replace_canonical(self, canonical: CanonicalRequest) -> "ParsedBody":
+        return msgspec.structs.replace(
+            self, canonical=canonical, _release=(b"", b""), _request_digest=b""
+        )
+
     def get_request_digest(self) -> bytes:
         if not self._request_digest:
             self._request_digest = get_request_digest(self.dataset, self.canonical.definitions)
@@ -81,6 +86,8 @@ class ApiRequest(msgspec.Struct):
     call: Call | None = None
     prepaid_bytes: int = 0  # The `body_size_bytes` of this request's `CheckAccess`.
     source_digest: bytes = b""  # Of a release request. The replica sets it, to follow redirects.
+    # The form of `parsed_body` that the replica submitted, which can depend on earlier releases.
+    selected_body: ParsedBody | None = None
     administrator: str = ""  # The replica sets it, to log an administrator's change.
 
 

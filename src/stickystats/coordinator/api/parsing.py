@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Caller
+from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
@@ -37,6 +38,7 @@ from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.schema.code_declarations import get_request_schema
+from stickystats.query.statistics.codec import has_events
 from stickystats.query.statistics.pooled import PooledMechanism
 from stickystats.query.statistics.restriction import has_category, restrict_definitions
 
@@ -78,6 +80,7 @@ class BodyParser:
         self._backend = backend
         self._queues = queues
         self._get_vocabulary = get_vocabulary
+        self._axis_orders = AxisOrderSelector(backend, queues)
 
     async def build_command(
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
@@ -157,7 +160,14 @@ class BodyParser:
             if cached is not None and cached.is_valid_for(version, len(schemas), pooling):
                 return cached
             schema, latest_version = get_request_schema(schemas, version), len(schemas)
-            result = await self._canonicalize_body(caller, body, schema, pooling)
+            try:
+                result = await self._canonicalize_body(caller, body, schema, pooling)
+            except InvalidRequest as error:
+                if schema == schemas[version - 1] or isinstance(error, TooLarge):
+                    raise
+                # A later code declaration refuses it, unless it repeats an admitted release.
+                result = await self._canonicalize_body(caller, body, schemas[version - 1], pooling)
+                result = replace(result, spelling_error=str(error))
             return ParsedBody(name, pinned_id, version, schema, pooling, result, latest_version)
 
         inherited = None
@@ -165,7 +175,9 @@ class BodyParser:
             inherited = await self._find_inherited_form(caller, request, pinned_id, network_id)
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
-        canonical = parsed.canonical
+            if record.dataset == name:
+                parsed = await self._axis_orders.select_form(caller.name, parsed, network_id)
+        request.selected_body, canonical = parsed, parsed.canonical
         if canonical.size_error and not isinstance(
             self._backend.machine.archive.get_release(parsed.get_release_id(network_id)), Saved
         ):
@@ -175,7 +187,9 @@ class BodyParser:
         ):
             raise InvalidRequest(canonical.spelling_error)
         request.source_digest = get_source_digest(canonical.source)
-        needs_source = sum(map(len, canonical.definitions)) > MAX_BYTES_WITHOUT_SOURCE
+        # For `format_request`, whose own text of such definitions can exceed a limit.
+        is_large = sum(map(len, canonical.definitions)) > MAX_BYTES_WITHOUT_SOURCE
+        needs_source = is_large or any(map(has_events, canonical.definitions))
         command = Admit(
             *(caller.name, name, selected_id, parsed.schema_version),
             definitions=canonical.definitions,
@@ -237,15 +251,17 @@ class BodyParser:
             except InvalidRequest:
                 continue
             parsed = ParsedBody(name, pinned_id, version, schema, pooling, result)
-            release_id = parsed.get_release_id(network_id)
-            admission = self._backend.machine.admission
-            if (version, site_count) == record.context:
-                own_id = release_id
-            elif admission.checks.is_inherited(release_id, (version, site_count)) and not (
-                admission.checks.is_inherited(release_id, record.context)
-                and admission.checks.prefers_own_form(own_id, release_id)
-            ):
-                return parsed
+            forms = await self._axis_orders.list_forms(caller.name, parsed)
+            checks = self._backend.machine.admission.checks
+            for form in forms:
+                release_id = form.get_release_id(network_id)
+                if (version, site_count) == record.context:
+                    own_id = own_id if checks.is_admitted(own_id) else release_id
+                elif checks.is_inherited(release_id, (version, site_count)) and not (
+                    checks.is_inherited(release_id, record.context)
+                    and checks.prefers_own_form(own_id, release_id)
+                ):
+                    return form
         if has_fixed_costs:
             return None
         return await self._find_inherited_pricing(caller, request.body, pinned_id, network_id)

@@ -110,7 +110,7 @@ class Router:
             **self.releases.get_routes(),
             **EstimateHandlers(backend, authenticator, parser, queues).get_routes(),
             **CatalogueHandlers(backend, authenticator, queues, index).get_routes(),
-            **SavedReleaseHandlers(backend, authenticator, queues).get_routes(),
+            **SavedReleaseHandlers(backend, authenticator, queues, get_vocabulary).get_routes(),
             **StatusHandlers(backend, authenticator, queues).get_routes(),
             **DatasetHandlers(backend, authenticator).get_routes(),
             **CodeHandlers(backend, authenticator, queues, get_vocabulary).get_routes(),

@@ -1,5 +1,6 @@
 """Converts a request body to definitions, and decides whether an event loop may do that."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -30,6 +31,7 @@ from stickystats.query.request import (
     read_expected_count,
 )
 from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.statistics.axis_orders import list_axis_orders, reorder_axes
 from stickystats.query.statistics.model import find_reads
 from stickystats.runtime.memory import pause_garbage_collection
 from stickystats.versions import get_required_version
@@ -112,6 +114,24 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
         )
     except (TooLarge, VocabularyUnavailable):
         return None
+
+
+def list_reordered_requests(
+    request: CanonicalRequest, schemas: Sequence[bytes]
+) -> list[CanonicalRequest]:
+    """Return `request` with each distinct result of `list_axis_orders`, in the same order."""
+    results = []
+    for orders in dict.fromkeys(map(tuple, list_axis_orders(request.definitions, schemas))):
+        definitions = tuple(map(reorder_axes, request.definitions, orders))
+        axis_indexes = tuple(
+            tuple([indexes[index] for index in order])
+            for indexes, order in zip(request.axis_indexes, orders, strict=True)
+        )
+        ids = tuple(map(get_statistic_id, definitions))
+        results.append(
+            replace(request, definitions=definitions, statistic_ids=ids, axis_indexes=axis_indexes)
+        )
+    return results
 
 
 def _encode_source(request: ReleaseRequest) -> bytes:

@@ -11,19 +11,14 @@ from stickystats.coordinator.server.search import (
     SearchEntry,
     create_search_entry,
 )
-from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.privacy.amounts import Unit, format_amount, parse_cost
 from stickystats.query.canonical.predicate import TRUE
-from stickystats.query.errors import TooLarge
-from stickystats.query.limits import MAX_BODY_BYTES
-from stickystats.query.request_format import format_statistic
 from stickystats.query.schema.model import decode_cached_schema
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic, format_where, make_readable
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
 from stickystats.query.statistics.margins import get_margin
 from stickystats.query.statistics.model import CasesAxis, Statistic
-from stickystats.query.statistics.naming import name_statistics
 from stickystats.query.statistics.pricing import split_cost
 from stickystats.query.statistics.warnings import (
     StatisticWarning,
@@ -134,35 +129,3 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
     # Code sets belong to the whole request, so their warnings appear once.
     forecasts[0].warnings.extend(dict.fromkeys(iterate_set_warnings(request.set_warnings)))
     return forecasts
-
-
-def format_request(entry: CatalogueEntry, schema: bytes, source: bytes) -> bytes:
-    """Return a body that is equivalent to the saved release.
-
-    `source` is a body that was admitted for the release, or empty. Raises `TooLarge` instead of
-    returning a body above `MAX_BODY_BYTES`, which the API would refuse.
-    """
-    statistics, code_sets, definitions = name_statistics(
-        list(map(decode_statistic, entry.definitions)), decode_cached_schema(schema)
-    )
-    event_fields = {"code_sets": code_sets, "define": definitions} if definitions else {}
-    fields: dict[str, object] = {
-        "dataset": entry.dataset,
-        "snapshot": entry.network_snapshot_id.hex(),
-        **({"output": "pooled"} if statistics[0].pooled else {}),
-    }
-    for is_terse in (False, True):
-        items = [format_statistic(it, decode_cached_schema(schema), is_terse) for it in statistics]
-        body = msgspec.json.encode(fields | event_fields | {"statistics": items})
-        if len(body) <= MAX_BODY_BYTES:
-            return body
-    if source:
-        source_fields = msgspec.json.decode(source, type=dict[str, msgspec.Raw])
-        names = [name for name in ("code_sets", "define", "statistics") if name in source_fields]
-        body = msgspec.json.encode(fields | {name: source_fields[name] for name in names})
-    if len(body) > MAX_BODY_BYTES:
-        raise TooLarge(
-            f"an equivalent request has {len(body):,} bytes, and the limit is {MAX_BODY_BYTES:,}; "
-            "read the release by its id, or send the original request"
-        )
-    return body

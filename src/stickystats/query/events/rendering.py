@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
 
@@ -18,6 +19,7 @@ from stickystats.query.schema.units import format_units
 
 # Precedences. An operand below the precedence that its position needs gets parentheses.
 _SELECTION, _OR, _AND, _COMPARISON, _SUM, _PRODUCT, _PRIMARY = range(7)
+_MAX_INLINED_DEPTH = 12  # Of nodes. Each adds up to three levels of parentheses.
 _Text = tuple[str, int]
 
 
@@ -37,12 +39,18 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
     for node in nodes:
         if isinstance(node.operation, ops.InRanges | ops.InValues):
             use_counts[node.operands[0]] += len(_list_tests(node)) - 1
+    depths: dict[Node, int] = {}  # Of a node's text, in which a name has depth 0.
     for node in nodes:
-        is_events = isinstance(node.operation, ops.EventsOperation)
+        depths[node] = 1 + max([depths[it] for it in node.operands if it not in names], default=0)
+        needs_name = (
+            isinstance(node.operation, ops.EventsOperation)
+            or use_counts[node] > 1
+            or depths[node] >= _MAX_INLINED_DEPTH
+        )
         if isinstance(node.operation, ops.CodeSet):
             name = names[node] = f"set{len(form.code_sets) + 1}"
             form.code_sets[name] = _render_set(node.operation.expression) | {"allow_unknown": True}
-        elif node.operands and not node.fields and (is_events or use_counts[node] > 1):
+        elif node.operands and not node.fields and needs_name:
             text = renderer.render_node(node)
             name = names[node] = next(free_names)
             form.definitions[name] = text
@@ -133,6 +141,8 @@ class _Renderer:
             return f"exists({self.render_node(subject.operands[0])})", _PRIMARY
         text = self.render_value(subject, _SUM)
         tests = _list_tests(node)
+        if _exceeds_calendar(node):
+            text = f"{text} - {_format_date(0)}"
         check_limit("the length of an expression's text", len(text) * len(tests), MAX_BODY_BYTES)
         disjunction = " OR ".join([f"{text} {test}" for test in tests])
         return disjunction or "FALSE", _OR if tests[1:] else _COMPARISON
@@ -203,19 +213,32 @@ def _list_tests(node: Node) -> list[str]:
     elif subject.value_type.type == "boolean" and operation.ranges == ((0, 1),):
         tests.append("IS NOT NULL")
     else:
+        format_bound = (
+            str if _exceeds_calendar(node) else partial(_format_constant, subject=subject)
+        )
         for bounds in operation.ranges:
-            low, high = (
-                "" if units is None else _format_constant(units, subject) for units in bounds
-            )
+            low, high = ("" if units is None else format_bound(units) for units in bounds)
             if low and low == high:
                 points.append(low)
             elif low and high:
                 tests.append(f"BETWEEN {low} AND {high}")
             else:
                 tests.append(f">= {low}" if low else f"<= {high}" if high else "IS NOT NULL")
+    if points and isinstance(subject.operation, ops.ConditionOperation):
+        points = [
+            f"(0 {'=' if point == 'TRUE' else '<>'} 0)" for point in points
+        ]  # A literal folds.
     if points:
         tests.append(f"IN ({', '.join(points)})" if points[1:] else f"= {points[0]}")
     return tests
+
+
+def _exceeds_calendar(node: Node) -> bool:
+    """Return whether `node` tests a date against a bound that no literal can express."""
+    if not isinstance(node.operation, ops.InRanges) or node.operands[0].value_type.type != "date":
+        return False
+    bounds = [units for pair in node.operation.ranges for units in pair if units is not None]
+    return any(units not in CALENDAR_DAYS for units in bounds)
 
 
 def _format_call(operation: ops.Operation, arguments: list[str]) -> _Text:

@@ -25,7 +25,7 @@ from stickystats.query.identity import get_statistic_id
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.schema.model import Schema, decode_cached_schema
 from stickystats.query.statistics.codec import decode_statistic, encode_statistic
-from stickystats.query.statistics.model import CasesAxis, iterate_references, list_cases
+from stickystats.query.statistics.model import Axis, CasesAxis, Statistic, get_columns, list_cases
 
 # Per request and schema. It is the higher limit, since a canonical form can exceed its source.
 MAX_RESTRICTION_STEPS = 6 * MAX_CANONICALIZATION_STEPS
@@ -53,21 +53,24 @@ class Restrictor:
         Raises `TooLarge` beyond `max_step_count`, so no id depends on that limit.
         """
         statistic = decode_statistic(definition)
-        names = {reference.column for reference in iterate_references(statistic)}
-        names = {name for name in names if not is_derived_column(name)}
         # A pooled identity includes the network snapshot, and a site refuses an unknown column.
-        if statistic.pooled or not all(map(self._schema.has_column, names)):
+        if statistic.pooled or not self.has_columns(statistic):
             return get_statistic_id(definition)
         measure = statistic.measure
-        non_null_name = measure.column if measure and measure.column in names else None
-        where = self._restrict_predicate(statistic.where, non_null_name)
-        axes = tuple(
-            CasesAxis(tuple(map(self._restrict_predicate, axis.cases)))
-            if isinstance(axis, CasesAxis)
-            else axis
-            for axis in statistic.axes
+        non_null_name = (
+            measure.column if measure and not is_derived_column(measure.column) else None
         )
+        where = self._restrict_predicate(statistic.where, non_null_name)
+        axes = tuple(map(self.restrict_axis, statistic.axes))
         return get_statistic_id(encode_statistic(replace(statistic, where=where, axes=axes)))
+
+    def has_columns(self, statistic: Statistic) -> bool:
+        return all(map(self._schema.has_column, get_columns(statistic)))
+
+    def restrict_axis(self, axis: Axis) -> Axis:
+        if isinstance(axis, CasesAxis):
+            return CasesAxis(tuple(map(self._restrict_predicate, axis.cases)))
+        return axis
 
     def _restrict_predicate(self, source: Predicate, non_null_name: str | None = None) -> Predicate:
         if (key := (source, non_null_name)) not in self._results:
@@ -94,10 +97,10 @@ def restrict_definitions(
     Raises `TooLarge` beyond `max_step_count` for one: an unrestricted id could be a second draw.
     """
     statistic_ids, result = tuple(map(get_statistic_id, definitions)), {}
-    tested_names = [_get_tested_categories(item) for item in definitions] if older_schemas else []
+    tested_names = [get_tested_categories(item) for item in definitions] if older_schemas else []
     for key, older_schema in older_schemas.items():
         restrictor = Restrictor(decode_cached_schema(older_schema), max_step_count)
-        extended_names = _get_extended_categories(older_schema, schema)
+        extended_names = get_extended_categories(older_schema, schema)
         try:
             restricted_ids = tuple(
                 restrictor.get_restricted_id(definition) if names & extended_names else statistic_id
@@ -116,13 +119,13 @@ def restrict_definitions(
 
 
 @lru_cache(maxsize=16)
-def _get_extended_categories(older_schema: bytes, schema: bytes) -> frozenset[str]:
+def get_extended_categories(older_schema: bytes, schema: bytes) -> frozenset[str]:
     values = {column.name: column.values for column in decode_cached_schema(schema).columns}
     columns = decode_cached_schema(older_schema).columns
     return frozenset(column.name for column in columns if column.values != values.get(column.name))
 
 
-def _get_tested_categories(definition: bytes) -> set[str]:
+def get_tested_categories(definition: bytes) -> set[str]:
     statistic = decode_statistic(definition)
     leaves = iterate_leaves(Or((statistic.where, *list_cases(statistic))))
     return {leaf.column for leaf in leaves if isinstance(leaf, CategorySet)}

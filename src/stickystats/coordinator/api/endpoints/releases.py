@@ -123,9 +123,9 @@ class ReleaseHandlers:
         ):
             archive = self._backend.machine.archive
             release_id = follow_source(archive, release_id, request.source_digest)
-        if key is not None and request.parsed_body and result.release_id:
-            await self._rebind_released_key(caller, key, request.parsed_body, result.release_id)
-        if (parsed := request.parsed_body) and any(orders := parsed.canonical.axis_indexes):
+        if key is not None and request.selected_body and result.release_id:
+            await self._rebind_released_key(caller, key, request.selected_body, result.release_id)
+        if (parsed := request.selected_body) and any(orders := parsed.canonical.axis_indexes):
             header = {AXIS_INDEXES_HEADER: msgspec.json.encode(orders).decode()}
             result.headers = {**result.headers, **header}
         return result

@@ -1,5 +1,6 @@
 """What follows from a saved release at no cost: its request, and further intervals."""
 
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -15,9 +16,12 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
-from stickystats.coordinator.server.summaries import format_request
+from stickystats.coordinator.server.saved_requests import format_request
 from stickystats.coordinator.state.archive import Archive, Saved
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import quote_input
+from stickystats.query.events.vocabulary import VocabularySource
 
 
 class SavedReleaseHandlers:
@@ -26,7 +30,9 @@ class SavedReleaseHandlers:
         backend: Backend,
         authenticator: Authenticator,
         queues: AnalystQueues,
+        get_vocabulary: VocabularySource,
     ) -> None:
+        self._get_vocabulary = get_vocabulary
         self._backend = backend
         self._authenticator = authenticator
         self._queues = queues
@@ -40,14 +46,9 @@ class SavedReleaseHandlers:
     async def get_request(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
         number, machine = self._get_number(request.match_info["id"]), self._backend.machine
-        entry = machine.archive.get_catalogue_entry(number)
-        version = machine.archive.get_network(entry.network_snapshot_id).record.schema_version
-        schema = machine.state.datasets[entry.dataset].schemas[version - 1]
-        body = await self._queues.run_job(
-            caller.name,
-            sum(map(len, entry.definitions)),
-            partial(format_request, entry, schema, machine.archive.get_source(number)),
-        )
+        size_bytes = sum(map(len, machine.archive.get_catalogue_entry(number).definitions))
+        job = create_request_job(machine, number, self._get_vocabulary)
+        body = await self._queues.run_job(caller.name, size_bytes, job)
         return create_json_response(msgspec.Raw(body))
 
     async def derive_intervals(self, request: ApiRequest) -> ApiResponse:
@@ -79,3 +80,17 @@ def get_saved_release(archive: Archive, release_id: str) -> Saved:
     if not isinstance(release, Saved):
         raise Problem("not_found", f"there is no saved release {quote_input(release_id)}")
     return release
+
+
+def create_request_job(
+    machine: CoordinatorMachine, number: int, get_vocabulary: VocabularySource
+) -> Callable[[], bytes]:
+    """A release that was pending during a drop has the definitions of its first schema version."""
+    archive = machine.archive
+    entry = archive.get_catalogue_entry(number)
+    dataset = machine.state.datasets[entry.dataset]
+    versions = [version for version, _ in archive.list_inherited_contexts(entry.release_id or b"")]
+    versions.append(archive.get_network(entry.network_snapshot_id).record.schema_version)
+    schemas = [dataset.schemas[version - 1] for version in dict.fromkeys(versions)]
+    source, form_version = archive.get_source(number), get_form_version(dataset.lineage)
+    return partial(format_request, entry, schemas, source, form_version, get_vocabulary)
