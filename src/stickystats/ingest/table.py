@@ -61,8 +61,7 @@ class Run:
     checksum: int  # The CRC-32 of what was written to that file.
 
     def verify_mapping(self) -> None:
-        if zlib.crc32(self.mapping) != self.checksum:
-            raise OSError("a temporary file differs from what was written; check the disk")
+        verify_checksum(self.mapping, self.checksum)
 
     def get_ordinals(self, column_name: str) -> npt.NDArray[np.unsignedinteger]:
         ordinals: npt.NDArray[np.unsignedinteger] = self.batch[column_name].to_numpy()
@@ -104,6 +103,11 @@ class _Result:
     run: Run | None  # None if no row has a key.
     columns: dict[str, NormalizedColumn]
     problems: list[Problem]
+
+
+def verify_checksum(content: bytes | pa.Buffer, checksum: int) -> None:
+    if zlib.crc32(content) != checksum:
+        raise OSError("a temporary file differs from what was written; check the disk")
 
 
 def get_partitions(key_array: pa.Array) -> npt.NDArray[np.uint8]:

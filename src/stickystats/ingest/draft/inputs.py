@@ -195,7 +195,7 @@ def _remove_reference(tables: dict[str, _TableDraft], problem: Problem) -> bool:
     )
     column = table.columns[name]
     is_majority = 2 * problem.count >= table.profiles[name].row_count
-    if is_majority and identifiers.is_person_table(column.references):
+    if is_majority and identifiers.is_person_table(column.references.partition(".")[0]):
         return False
     column.comment = f"Some values do not occur in {quote_string(column.references)}."
     column.references = ""

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from stickystats.ingest.table import verify_checksum
 from stickystats.store.build.output import Array
 from stickystats.store.disk_space import claim_space
 from stickystats.store.events.layout import BLOCK_PATIENTS
@@ -102,8 +103,7 @@ class PartitionFiles:
 
     def read_records(self, index: int) -> Array:
         content = self._get_path(index).read_bytes() if self.record_counts[index] else b""
-        if zlib.crc32(content) != self._checksums[index]:
-            raise OSError("a temporary file differs from what was written; check the disk")
+        verify_checksum(content, self._checksums[index])
         return np.frombuffer(content, self.dtype)
 
     def delete_partition(self, index: int) -> None:

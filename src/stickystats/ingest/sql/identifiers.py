@@ -1,7 +1,8 @@
 """The checks of identifiers across a query's inputs: one format, and `references`."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 
 import duckdb
 import pyarrow as pa
@@ -9,6 +10,7 @@ import pyarrow as pa
 from stickystats.ingest.problems import MAX_EXAMPLES, Problem, quote_value
 from stickystats.ingest.sql.conversion import get_key_declaration
 from stickystats.ingest.sql.declarations import InputColumn
+from stickystats.ingest.sql.joins import ColumnName
 from stickystats.ingest.sql.staging import RECORD_COLUMN, SOURCE_COLUMN, StagedInput
 from stickystats.ingest.values import key_formats
 from stickystats.ingest.values.spelling import fold_name
@@ -18,20 +20,34 @@ DANGLING_REFERENCE = "does not occur in"
 
 
 def find_format_problems(
-    inputs: Sequence[StagedInput], key_name: str, options: LoadOptions
+    inputs: Sequence[StagedInput],
+    key_name: str,
+    compared_pairs: Iterable[tuple[ColumnName, ColumnName]],
+    options: LoadOptions,
 ) -> Iterator[Problem]:
-    """The columns named `key_name` share one format. Two tables' `id` can be unrelated."""
-    columns: dict[tuple[str, str] | None, InputColumn] = {}
-    chunks: defaultdict[tuple[str, str] | None, list[key_formats.KeyChunk]] = defaultdict(list)
+    """The columns named `key_name` share one format, and so does each of `compared_pairs`.
+
+    Any other two can be unrelated, such as two tables' `id`.
+    """
+    columns: dict[ColumnName, InputColumn] = {}
+    chunks: defaultdict[ColumnName, list[key_formats.KeyChunk]] = defaultdict(list)
     for staged in inputs:
         for column in staged.input.table.list_identifiers():
-            is_shared = fold_name(column.name) == fold_name(key_name) and not column.key_pattern
-            group = None if is_shared else (staged.input.table.name, column.name)
-            columns[group] = column
-            chunks[group] += staged.key_chunks.pop(column.name, [])
-    for group, column in columns.items():
-        declaration = get_key_declaration(column, options)
-        yield from key_formats.find_format_problems(chunks[group], declaration, options.threads)
+            columns[name := (staged.input.table.name, column.name)] = column
+            chunks[name] += staged.key_chunks.pop(column.name, [])
+    key_names = [name for name in columns if fold_name(name[1]) == fold_name(key_name)]
+    references = [(name, it.references) for name, it in columns.items() if it.references]
+    groups = {name: [name] for name in columns}
+    for names in (key_names, *compared_pairs, *references):
+        names = [name for name in names if name in columns and not columns[name].key_pattern]
+        merged = list(dict.fromkeys(other for name in names for other in groups[name]))
+        groups |= dict.fromkeys(merged, merged)
+    for group in dict.fromkeys(map(tuple, groups.values())):
+        yield from key_formats.find_format_problems(
+            [replace(chunk, column_name=name[1]) for name in group for chunk in chunks[name]],
+            get_key_declaration(columns[group[0]], options),
+            options.threads,
+        )
 
 
 def find_reference_problems(

@@ -21,6 +21,7 @@ from stickystats.ingest.sql import identifiers, views
 from stickystats.ingest.sql.constants import find_constant_errors
 from stickystats.ingest.sql.declarations import InputColumn, load_inputs
 from stickystats.ingest.sql.inputs import Input, open_declared_input, open_schema_input
+from stickystats.ingest.sql.joins import find_compared_identifiers
 from stickystats.ingest.sql.staging import StagedInput, stage_inputs
 from stickystats.ingest.sql.tokens import load_query, quote_identifier
 from stickystats.ingest.values.arrays import is_text_type
@@ -78,8 +79,6 @@ class SqlSource(Source):
                 "threads": options.threads,
                 "memory_limit": f"{options.memory_limit_bytes // 2}B",
                 "temp_directory": str(work_directory / "query"),
-                # The other half is for the rows that the query returns.
-                "max_temp_directory_size": f"{get_usable_bytes(work_directory) // 2}B",
                 "enable_external_file_cache": False,  # The kernel caches the staged copies.
                 # Freed memory does not count towards DuckDB's limit, and each thread retains some.
                 "allocator_flush_threshold": f"{retained_bytes}B",
@@ -112,6 +111,9 @@ class SqlSource(Source):
         self._staged_inputs = stage_inputs(self._inputs, constants, options, self._input_directory)
         with self._translate_errors():
             connection.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
+            # Of the space beside the inputs, the other half is for the rows that the query returns.
+            spill_bytes = get_usable_bytes(self._input_directory) // 2
+            connection.execute("SET max_temp_directory_size = ?", [f"{spill_bytes}B"])
             connection.execute("SET allowed_directories = ?", [[str(self._input_directory)]])
             connection.execute("SET enable_external_access = false; SET lock_configuration = true")
             self._check_values()
@@ -146,7 +148,8 @@ class SqlSource(Source):
     def _check_values(self) -> None:
         inputs, key_name = self._staged_inputs, self._schema.key if self._schema else ""
         problems = [problem for staged in inputs for problem in staged.problems.values()]
-        problems += identifiers.find_format_problems(inputs, key_name, self._options)
+        pairs = find_compared_identifiers(self._connection, self._query.sql, self._inputs)
+        problems += identifiers.find_format_problems(inputs, key_name, pairs, self._options)
         problems += self._call_interruptibly(
             lambda: list(identifiers.find_reference_problems(self._connection, inputs))
         )
@@ -204,6 +207,8 @@ class SqlSource(Source):
         with self._translate_errors():
             while batch := self._call_interruptibly(lambda: next(batches, None)):
                 yield batch
+        for staged in self._staged_inputs:
+            staged.verify_copies()
 
     def get_column_type(self, column_name: str) -> pa.DataType:
         return self._reader.schema.field(column_name).type
@@ -251,7 +256,10 @@ class SqlSource(Source):
                 )
             elif isinstance(error, duckdb.OutOfMemoryException):
                 message = message.partition("\n")[0]  # The rest advises settings that are locked.
-                message += "\nThe query gets half of --memory-limit; pass a higher one."
+                message += (
+                    "\nThe query gets half of --memory-limit, and half of the free disk space; "
+                    "pass a higher limit, or free space."
+                )
             elif _UNKNOWN_NAME.search(message):
                 message += f"\n{self._describe_inputs()}"
             elif isinstance(error, duckdb.BinderException):  # It precedes any evaluation.

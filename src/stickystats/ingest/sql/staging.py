@@ -4,6 +4,7 @@ DuckDB opens only the typed copies, so it never guesses a type, a date format or
 """
 
 import glob
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -21,7 +22,7 @@ from stickystats.ingest.problems import Problem, ProblemLog
 from stickystats.ingest.sql.conversion import Converter, create_converter, get_data_type
 from stickystats.ingest.sql.declarations import InputColumn
 from stickystats.ingest.sql.inputs import Input, match_headers
-from stickystats.ingest.table import accept_rare_values
+from stickystats.ingest.table import accept_rare_values, verify_checksum
 from stickystats.ingest.values.arrays import ColumnTypeError
 from stickystats.ingest.values.columns import BYTES_PER_CACHED_VALUE, NormalizedColumn
 from stickystats.ingest.values.conventions import get_declared_conventions, infer_conventions
@@ -49,6 +50,12 @@ class StagedInput:
     # The codes that occur, or for a text column, the query's constants that occur.
     vocabularies: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     key_chunks: defaultdict[str, list[KeyChunk]] = field(default_factory=lambda: defaultdict(list))
+    checksums: dict[Path, int] = field(default_factory=dict)  # The CRC-32 of each copy.
+
+    def verify_copies(self) -> None:
+        """Raises OSError. DuckDB verifies no checksum of a Parquet file."""
+        for path, checksum in self.checksums.items():
+            verify_checksum(path.read_bytes(), checksum)
 
     def get_stored_name(self, column_name: str) -> str:
         names = [column.name for column in self.input.table.columns]
@@ -67,6 +74,7 @@ class _Task:
 @dataclass(frozen=True)
 class _Result:
     path: Path
+    checksum: int
     columns: dict[str, NormalizedColumn]
     key_chunks: dict[str, KeyChunk]
     problems: list[Problem]
@@ -97,7 +105,7 @@ def _stage_input(
     directory: Path,
 ) -> StagedInput:
     directory.mkdir()
-    staged, columns, paths = StagedInput(item), item.table.columns, []
+    staged, columns = StagedInput(item), item.table.columns
     text_names = {column.name for column in columns if column.type == "text"}
     constant_array = pa.array(list(constants), pa.string())
     for result in map_in_order(
@@ -105,7 +113,7 @@ def _stage_input(
         enumerate(_iterate_tasks(item, all_domains, options, staged.problems)),
         options.threads,
     ):
-        paths.append(result.path)
+        staged.checksums[result.path] = result.checksum
         staged.problems.add_problems(result.problems)
         for name, column in result.columns.items():
             staged.invalid_counts[name] += column.invalid_count
@@ -118,10 +126,11 @@ def _stage_input(
     pa.default_memory_pool().release_unused()  # DuckDB cannot reuse Arrow's freed memory.
     domains = tuple(column.domain for column in columns if column.domain)
     staged.rare_counts = accept_rare_values(Schema("", "", domains), staged.problems)
-    if not paths:
-        paths = [directory / "empty.parquet"]
-        _write_copy(item, {}, 0, np.empty(0, np.int64), paths[0])
-    literals = ", ".join(str(duckdb.ConstantExpression(glob.escape(str(path)))) for path in paths)
+    if not staged.checksums:
+        path = directory / "empty.parquet"
+        staged.checksums[path] = _write_copy(item, {}, 0, np.empty(0, np.int64), path)
+    patterns = [glob.escape(str(path)) for path in staged.checksums]
+    literals = ", ".join(str(duckdb.ConstantExpression(pattern)) for pattern in patterns)
     staged.scan = f"system.main.read_parquet([{literals}], hive_partitioning = false)"
     return staged
 
@@ -185,7 +194,7 @@ def _stage_batch(item: Input, task: _Task, path: Path) -> _Result:
     for problem in problems:
         problem.source = source
         problem.index = None if problem.index is None else int(record_indexes[problem.index])
-    _write_copy(item, columns, task.source_index, record_indexes, path)
+    checksum = _write_copy(item, columns, task.source_index, record_indexes, path)
     key_chunks = {
         column.name: _map_key_chunk(
             columns[column.name].array, record_indexes, source, path.with_suffix(f".{index}.arrow")
@@ -194,7 +203,7 @@ def _stage_batch(item: Input, task: _Task, path: Path) -> _Result:
         if column.name in columns and not column.references
     }
     pa.default_memory_pool().release_unused()
-    return _Result(path, columns, key_chunks, problems)
+    return _Result(path, checksum, columns, key_chunks, problems)
 
 
 def _write_copy(
@@ -203,7 +212,8 @@ def _write_copy(
     source_index: int,
     record_indexes: np.ndarray,
     path: Path,
-) -> None:
+) -> int:
+    """Return the file's CRC-32."""
     row_count = len(record_indexes)
     arrays = {SOURCE_COLUMN: pa.repeat(source_index, row_count), RECORD_COLUMN: record_indexes}
     dictionary_paths = [SOURCE_COLUMN]
@@ -212,16 +222,18 @@ def _write_copy(
         arrays[name] = result.array if result else pa.nulls(row_count, get_data_type(column))
         if column.type in ("category", "code", "codes", "text"):
             dictionary_paths += [name, f"{name}.list.element"]
-    table = pa.table(arrays)
-    with claim_space(path.parent, 2 * table.nbytes):  # An upper estimate.
-        pq.write_table(
-            table,
-            path,
-            compression="none",
-            use_dictionary=dictionary_paths,
-            write_statistics=False,
-            store_decimal_as_integer=True,
-        )
+    pq.write_table(
+        pa.table(arrays),
+        stream := pa.BufferOutputStream(),
+        compression="none",
+        use_dictionary=dictionary_paths,
+        write_statistics=False,
+        store_decimal_as_integer=True,
+    )
+    content = stream.getvalue()
+    with claim_space(path.parent, content.size):
+        path.write_bytes(content)
+    return zlib.crc32(content)
 
 
 def _map_key_chunk(

@@ -49,6 +49,7 @@ class KeyChunk:
     keys: pa.Array  # From `normalize_keys`. Nulls are skipped.
     record_indexes: npt.NDArray[np.integer]  # Per key, its index for `source.locate_records`.
     source: Source
+    column_name: str = ""  # If it differs from the declaration's.
 
 
 def find_format_problems(
@@ -69,7 +70,7 @@ def find_format_problems(
     chunk, mask = next(pair for pair in zip(chunks, masks, strict=True) if pair[1].true_count)
     return [
         Problem(
-            declaration.name,
+            chunk.column_name or declaration.name,
             OTHER_FORMAT,
             describe_format_error(key, examples, pattern, sample, declaration),
             _count_keys(masks),

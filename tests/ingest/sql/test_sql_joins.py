@@ -1,0 +1,78 @@
+"""Identifiers that a query compares need one format."""
+
+import pytest
+
+from stickystats.ingest.draft.inputs import draft_inputs
+from stickystats.store.options import LoadError
+from tests.support.queries import IDENTIFIER, format_table, load_query, write_export
+
+INPUTS = format_table("person", mrn=IDENTIFIER, site=IDENTIFIER)
+INPUTS += format_table("visits", id=IDENTIFIER, patient=IDENTIFIER, site=IDENTIFIER)
+SELECT = "SELECT mrn AS id, count(*) AS x FROM "
+
+
+def create_files(zeros):
+    """`visits.id` always has another format."""
+    visits = "".join(f"V-{key},{zeros}{key},{zeros}{key}\n" for key in (1, 2))
+    return {"person.csv": "mrn,site\n1,1\n2,2\n3,3\n", "visits.csv": f"id,patient,site\n{visits}"}
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        SELECT + "person p JOIN visits v ON v.patient = p.mrn GROUP BY ALL",
+        SELECT + "person, Visits WHERE MRN = patient GROUP BY ALL",
+        SELECT + "person JOIN visits ON person.site = visits.site GROUP BY ALL",
+        SELECT + "person JOIN visits USING (site) GROUP BY ALL",
+        SELECT + "person NATURAL JOIN (FROM visits) GROUP BY ALL",
+        SELECT + "person WHERE mrn IN (SELECT site FROM visits) GROUP BY ALL",
+        SELECT + "person WHERE EXISTS (FROM visits v WHERE v.patient = mrn) GROUP BY ALL",
+        f"WITH v AS (FROM visits) {SELECT} person JOIN v ON v.patient = mrn GROUP BY ALL",
+        f"CREATE VIEW t AS {SELECT} person JOIN visits ON patient = mrn GROUP BY ALL; FROM t",
+    ],
+)
+def test_join_of_two_formats_is_refused(tmp_path, sql):
+    assert load_query(tmp_path, sql, create_files(""), INPUTS) == [1, 1]
+    with pytest.raises(
+        LoadError, match=r"visits\.csv.*'(patient|site)': the key '001' has another"
+    ):
+        load_query(tmp_path, sql, create_files("00"), INPUTS)
+
+
+@pytest.mark.parametrize(
+    ("prefix", "join"),
+    [
+        ("", "visits ON ltrim(patient, '0') = mrn"),
+        ("", "(SELECT ltrim(site, '0') AS site FROM visits) USING (site)"),
+        ("", "(SELECT ltrim(site, '0') FROM visits) v(patient) ON patient = mrn"),
+        ("WITH v(patient) AS (SELECT ltrim(site, '0') FROM visits) ", "v ON v.patient = mrn"),
+        ("WITH visits AS (SELECT site[3:] AS site FROM visits) ", "visits v ON v.site = mrn"),
+        ("CREATE VIEW v AS SELECT * REPLACE site[3:] AS site FROM visits;", "v USING (site)"),
+    ],
+)
+def test_query_can_convert_the_format_itself(tmp_path, prefix, join):
+    sql = f"{prefix}{SELECT} person JOIN {join} GROUP BY ALL"
+    assert load_query(tmp_path, sql, create_files("00"), INPUTS) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT mrn AS id, 1{' + 0' * 700} AS x FROM person",
+        "CREATE TABLE t AS PIVOT (SELECT mrn id, 'x' k FROM person) ON k; FROM t",
+        "CREATE MACRO one() AS 1; CREATE TABLE t AS (FROM person); SELECT mrn id, one() x FROM t",
+    ],
+    ids=["deep", "pivot", "macro"],
+)
+def test_statement_without_a_syntax_tree_still_runs(tmp_path, sql):
+    assert load_query(tmp_path, sql, create_files(""), INPUTS) == [1, 1, 1]
+
+
+def test_draft_keeps_a_reference_to_another_name_that_no_value_satisfies(tmp_path):
+    files = {
+        "person.csv": "id,age\n" + "".join(f"{key},40\n" for key in range(1, 50)),
+        "visits.csv": "patient_id,cost\n" + "".join(f"{key:05},7\n" * 2 for key in range(1, 50)),
+    }
+    draft = draft_inputs([write_export(tmp_path, files)])
+    assert 'references = "person.id"' in draft.text
+    assert "a load will fail" in draft.warnings[0]
