@@ -79,10 +79,17 @@ def test_cpt_concepts_are_read_before_and_after_athenas_script(tmp_path):
     assert path.read_bytes() == expected.read_bytes()
 
 
+def test_code_that_became_a_float_is_refused(tmp_path):
+    with pytest.raises(LoadError, match=r"concept_code '861007\.0' of rxnorm"):
+        build_athena_file(tmp_path, CONCEPT=ATHENA_TABLES["CONCEPT"].replace("861007", "861007.0"))
+
+
 def test_table_without_relations_is_treated_as_absent(tmp_path):
     ancestors, mappings = list(ATHENA_TABLES.values())[1:]
     with pytest.raises(LoadError, match=r"concept_ancestor in .* lists no ancestor"):
         build_athena_file(tmp_path / "a", CONCEPT_ANCESTOR="\n".join(ancestors.splitlines()[:2]))
+    with pytest.raises(LoadError, match="no ancestor of a row of concept"):
+        build_athena_file(tmp_path / "c", CONCEPT=ATHENA_TABLES["CONCEPT"].splitlines()[0])
     path = build_athena_file(tmp_path / "b", CONCEPT_RELATIONSHIP=mappings.splitlines()[0])
     with pytest.raises(InvalidRequest, match="`mapped` needs"):
         VocabularyFile(path).iterate_source_codes("omop", ["20"])

@@ -1,5 +1,6 @@
 """Stages an Athena download, or the vocabulary tables of a CDM export."""
 
+import re
 from pathlib import Path
 
 import pyarrow as pa
@@ -24,6 +25,8 @@ _SOURCE_VOCABULARIES = {
     "snomed": ["SNOMED"],
 }
 
+_FLOAT_TEXT = re.compile(r"\d{4,}\.0|\d(\.\d+)?[eE]\+\d+")
+_KNOWN_DESCENDANTS = "concept_ancestor SEMI JOIN concept ON descendant_concept_id = concept_id"
 _STAGE_CONCEPTS = f"""
 INSERT INTO codes BY NAME
 SELECT 'omop' AS system, concept_id AS code, concept_name AS name, concept_id AS id,
@@ -76,10 +79,10 @@ def stage_athena_tables(database: StagingDatabase, directory: Path) -> bool:
         optional_text_names=["min_levels_of_separation"],
         condition="ancestor_concept_id != descendant_concept_id",
     )
-    if not database.has_rows("concept_ancestor"):
+    if not database.has_rows(_KNOWN_DESCENDANTS):
         raise LoadError(
-            f"concept_ancestor in {directory} lists no ancestor of another concept, so "
-            "`descendants` would add none; export it from the complete vocabulary"
+            f"concept_ancestor in {directory} lists no ancestor of a row of concept, so "
+            "`descendants` would add none; export both tables from the complete vocabulary"
         )
     database.copy_files(
         "concept_relationship",
@@ -102,7 +105,14 @@ def _stage_source_codes(database: StagingDatabase, system: str) -> None:
         f"FROM codes WHERE system = 'omop' "
         f"AND upper(source_vocabulary) IN {_SOURCE_VOCABULARIES[system]}"
     )
-    codes = list(map(CODE_SYSTEMS[system].normalize, rows["code"].to_pylist()))
+    texts, normalize_code = rows["code"].to_pylist(), CODE_SYSTEMS[system].normalize
+    codes = list(map(normalize_code, texts))
+    for text in (text for text, code in zip(texts, codes, strict=True) if code is None):
+        if _FLOAT_TEXT.fullmatch(text):  # Any other text is a chapter or a class, without a code.
+            raise LoadError(
+                f"concept_code {text!r} of {system} is a floating-point number; export the column "
+                "as text"
+            )
     rows = rows.drop_columns("code").append_column("code", pa.array(codes, pa.string()))
     database.insert_rows("codes", rows, "code IS NOT NULL")
     if not CODE_SYSTEMS[system].has_prefixes:

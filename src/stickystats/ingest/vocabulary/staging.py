@@ -41,8 +41,8 @@ class StagingDatabase:
     def read_table(self, query: str) -> pa.Table:
         return self.connection.sql(query).to_arrow_table()
 
-    def has_rows(self, table_name: str) -> bool:
-        return self.connection.execute(f"FROM {table_name} LIMIT 1").fetchone() is not None
+    def has_rows(self, relation: str) -> bool:
+        return self.connection.execute(f"FROM {relation} LIMIT 1").fetchone() is not None
 
     def insert_rows(self, table_name: str, rows: pa.Table, condition: str = "true") -> None:
         self.connection.register("new_rows", rows)
