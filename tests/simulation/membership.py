@@ -87,7 +87,8 @@ class Operator:
                     lambda app, resolve, item=command: app.submit(item, resolve)
                 )
                 if outcome and outcome.refusal and not isinstance(command, AbandonReleases):
-                    is_closed = outcome.refusal.code == "unavailable" and coordinator.rollback_count
+                    has_cause = coordinator.rollback_count or "rebooted" in outcome.refusal.detail
+                    is_closed = outcome.refusal.code == "unavailable" and has_cause
                     require(is_closed, f"P8: {command} was refused: {outcome}")
 
     def is_idle(self):

@@ -138,7 +138,7 @@ class RepeatReleases(Message, frozen=True, tag=8):
     """Has a site vote again on restored releases. Returns whether any vote is still pending."""
 
     releases: Annotated[tuple[CommittedRelease, ...], msgspec.Meta(max_length=MAX_SEALED_RELEASES)]
-    is_poll: bool = False  # If set, only votes that the site had postponed start.
+    is_poll: bool = False  # If set, a vote that the site's leader has logged is not repeated.
 
 
 Query = (

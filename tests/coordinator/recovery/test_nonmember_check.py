@@ -57,14 +57,35 @@ def test_late_report_decides_whether_a_rebooted_member_needs_an_account(
     assert (coordinator.read_document(release_id) is None) == has_lost_event
 
 
-def test_operator_confirmation_ends_the_check(coordinator):
+def test_operator_confirmation_and_a_removal_end_the_check(coordinator):
     reboot_without_nonmember(coordinator)
     removal = commands.RemoveSite(NONMEMBER)
     assert coordinator.machine.list_skipped_sites(removal) == [NONMEMBER]
     coordinator.submit(commands.ConfirmSites(()))
     coordinator.settle_messages(NONMEMBER)
     assert coordinator.machine.list_skipped_sites(removal) == []
+    coordinator.submit(removal)
+    coordinator.settle_messages(NONMEMBER)
     assert not coordinator.sites[MEMBER].application.machine.state.is_cold_start_unchecked
+
+
+@pytest.mark.parametrize("is_member", [False, True])
+@pytest.mark.parametrize("has_lost_event", [False, True])
+def test_operator_confirmation_hides_no_rollback_from_a_rebooted_site(
+    coordinator, has_lost_event, is_member
+):
+    if is_member:
+        coordinator.change_roster(*SITES)
+    with coordinator.roll_back_on_exit(False, NONMEMBER, is_cold_start=True):
+        if has_lost_event:
+            publish_without_members(coordinator)
+    apply_entry(member := coordinator.sites[MEMBER], REBOOT)
+    coordinator.submit(commands.ConfirmSites(()))
+    coordinator.settle_messages(NONMEMBER)
+    assert coordinator.machine.state.get_open_check() is None
+    coordinator.settle_messages()
+    assert member.dataset.has_unaccounted_time == has_lost_event
+    assert not member.application.machine.state.is_cold_start_unchecked
 
 
 def test_limit_release_does_not_wait_for_the_only_site_with_a_lost_position(coordinator):

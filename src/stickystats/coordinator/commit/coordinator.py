@@ -505,7 +505,7 @@ class Coordinator:
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
                     rollback_id=state.rollback_id,
-                    is_cold_start=state.get_open_check() is not None,
+                    is_cold_start=bool(state.get_open_check() or state.skipped_sites),
                     site_rollback_id=link.rollback_id,
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                     log_position=self._site_checks.get_signed_position(),

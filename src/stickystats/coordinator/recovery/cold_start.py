@@ -2,11 +2,12 @@
 
 Their disks may be old copies, which lack revocations and charges. Until each site has reported
 what it knows, or the operator's `ConfirmSites`, no administrator's write or invitation is accepted.
-A new request is logged, but gets no attempt until its own sites have reported. A read or a
+A dataset's gate is closed until its own sites have reported. A read of a saved release or a
 revocation waits only briefly. If no site holds a lost position, nothing else changes.
 
 Nothing waits for a site that is in no roster, but lost entries may have added it to one. So its
 check stays open as `nonmember_check`, and rebooted sites keep their own checks open until it ends.
+They also do for the `skipped_sites` of a `ConfirmSites`, since the operator can be wrong.
 """
 
 from collections.abc import Callable
@@ -22,7 +23,7 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
     if state.cold_start is None or state.cold_start.has_rollback_id:
         state.cold_start = ColdStart(entry.cold_start_id, [])
     state.cold_start.cold_start_id = entry.cold_start_id
-    state.cold_start.unchecked_sites = list(state.sites)
+    state.cold_start.unchecked_sites, state.skipped_sites = list(state.sites), []
     state.analyst_sessions.clear()  # Sites keep no sign-outs, which lost entries may have held.
 
 
@@ -50,6 +51,8 @@ def list_awaited_sites(state: CoordinatorState, get_roster: Callable[[bytes], Ro
 
 def update_cold_start(state: CoordinatorState, get_roster: Callable[[bytes], Roster]) -> None:
     """End the cold start once every member has reported, and keep the other sites' check open."""
+    if state.skipped_sites:
+        state.skipped_sites = [site for site in state.skipped_sites if state.sites[site].authority]
     if (cold_start := state.get_open_check()) is None:
         return
     cold_start.unchecked_sites = [

@@ -27,6 +27,7 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
     positions.start_fence()
     state.rollback_id = hash_fields("rollback", state.fence_id)
     state.analyst_sessions.clear()  # As in `record_cold_start`.
+    state.skipped_sites = []
     close_datasets(state, site_epoch)
     if (check := state.get_open_check()) is not None:
         check.has_rollback_id = True

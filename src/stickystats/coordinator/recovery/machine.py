@@ -146,6 +146,7 @@ class RecoveryMachine(CoordinatorMachine):
         self._repeat_revocations(entry.lost_revocation_ids)
         if (check := state.get_open_check()) is not None and entry.site in check.unchecked_sites:
             check.unchecked_sites.remove(entry.site)
+        state.skipped_sites = [site for site in state.skipped_sites if site != entry.site]
         epoch.confirm_epoch(self, entry)
         self._retry_after_report()
 

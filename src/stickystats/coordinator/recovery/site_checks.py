@@ -50,7 +50,7 @@ class SiteChecks:
         if proofs is None or position is None or position.fence_id != state.fence_id:
             return
         has_view = report.is_position_checked and link.name in state.outdated_sites
-        if not has_view and not state.is_site_unchecked(link.name):
+        if not has_view and not state.may_reveal_rollback(link.name):
             return
         proved_attempts = tuple(
             (request.release_id, request.attempt, decision.earlier_payers)

@@ -53,6 +53,9 @@ def confirm_sites(
             remove_site(state, command, ())
     if not is_repeat:
         state.has_skipped_check |= state.get_open_check() is not None
+        check = state.get_open_check()
+        if check is not None and not check.has_rollback_id and state.rules_version >= 3:
+            state.skipped_sites = check.unchecked_sites
         state.cold_start = state.nonmember_check = None
     if state.rollback is not None:
         state.rollback.are_sites_suspended = False

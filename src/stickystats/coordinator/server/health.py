@@ -66,8 +66,8 @@ class CoordinatorHealth:
         elif (check := state.nonmember_check) is not None:
             yield (
                 f"no report from {', '.join(check.unchecked_sites)} since the reboot, so after a "
-                "restore or quorum override here, each rebooted site would need `site account`; if "
-                "the coordinator's disks are current, run `stickystats network confirm-sites`"
+                "restore or quorum override here, each rebooted site would need `site account`; "
+                "connect each, or run `stickystats network confirm-sites` and remove it"
             )
         reports = {
             (site, name): parse_amount(amount)

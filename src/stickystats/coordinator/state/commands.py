@@ -6,6 +6,7 @@ import msgspec
 
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.library import ItemKind
 from stickystats.protocol.messages import (
     Decision,
@@ -353,6 +354,7 @@ class RecoverSchema(Message, frozen=True, tag=43):
     dataset: str
     schema: bytes
     may_append: bool  # As a new version, if no version has all of its values.
+    version: Since8[int] = 0  # If set, it is appended only as that version, even if it is known.
 
 
 class RecoverRoster(Message, frozen=True, tag=44):
@@ -386,6 +388,7 @@ class FinishRepair(Message, frozen=True, tag=49):
     epoch: int
     sites: tuple[str, ...]
     awaited_sites: tuple[str, ...]  # As in `CoordinatorState`.
+    failures: Since8[tuple[tuple[str, str], ...]] = ()  # As its `repair_failures`; "" removes one.
 
 
 class RecoveredRelease(Message, frozen=True):

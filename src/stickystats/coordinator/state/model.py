@@ -15,6 +15,7 @@ from stickystats.coordinator.state.request_parts import (
 )
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.legacy_state import FormerlyInline
 from stickystats.protocol.messages import DatasetView, Position, Refusal, Restriction
 from stickystats.protocol.roster import Member
@@ -355,6 +356,9 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch, sorted.
     awaited_sites: list[str] = []  # Absent from the latest repair, which needed their values.
+    repair_failures: Since8[dict[str, str]] = {}  # By site: why a release of it stays lost.
+    # Those whose reports a `ConfirmSites` has skipped. Rebooted sites' checks stay open for them.
+    skipped_sites: Since8[list[str]] = []
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
     # The fields of a `LogPosition`; see `recovery.positions`.
@@ -375,7 +379,11 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
 
     def needs_report(self, site: str) -> bool:
         """Return whether the site has not reported since a cold start or a rollback."""
-        return site in self.outdated_sites or self.is_site_unchecked(site)
+        return site in self.outdated_sites or self.may_reveal_rollback(site)
+
+    def may_reveal_rollback(self, site: str) -> bool:
+        """Return whether its log position is untested since a cold start."""
+        return self.is_site_unchecked(site) or site in self.skipped_sites
 
     def is_site_recovered(self, site: str) -> bool:
         """Return whether the log has all that the site knows of the latest rollback."""

@@ -48,7 +48,8 @@ class DrawJob:
     masker: Masker | None = None  # Required if `statistics` are pooled.
     is_delegated: bool = False  # It runs on a follower, for the leader.
     unpaid_statistics: tuple[Statistic, ...] = ()  # Those of `statistics` that add a charge.
-    vocabulary: str | None = None  # The digest of the one that expands the code sets.
+    # Digests. The first one that gives the code sets their own digests expands them.
+    vocabularies: tuple[str | None, ...] = (None,)
 
     @property
     def has_events(self) -> bool:
@@ -61,7 +62,9 @@ class DrawJob:
 
     def create_binder(self, get_vocabulary: VocabularySource) -> Callable[[], BindingResult]:
         """Its call completes the validation of `statistics`, and is too slow for the event loop."""
-        return partial(_bind_events, self.statistics, self.schema, self.vocabulary, get_vocabulary)
+        return partial(
+            _bind_events, self.statistics, self.schema, self.vocabularies, get_vocabulary
+        )
 
     def add_values(self, draw_values: list[bytes]) -> PrepareAttempt:
         """Return `entry` with the new draws. Values that overflow their packed size stay int64."""
@@ -90,12 +93,15 @@ class DrawJob:
 def _bind_events(
     statistics: list[Statistic],
     schema: Schema,
-    vocabulary: str | None,
+    vocabularies: tuple[str | None, ...],
     get_vocabulary: VocabularySource,
 ) -> BindingResult:
-    try:
-        return bind_statistics(statistics, schema, get_vocabulary(vocabulary))
-    except InvalidRequest as error:
-        return create_refusal(error)
-    except VocabularyUnavailable:
-        return "retry"
+    failures: list[BindingResult] = []
+    for digest in vocabularies:
+        try:
+            return bind_statistics(statistics, schema, get_vocabulary(digest))
+        except InvalidRequest as error:
+            failures.append(create_refusal(error))
+        except VocabularyUnavailable:
+            failures.insert(0, "retry")
+    return failures[0]

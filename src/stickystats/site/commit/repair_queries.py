@@ -95,27 +95,25 @@ class HistoryReader:
                 return self._repeat_releases(query)
 
     def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
-        is_pending = is_postponed = False
-        unstarted_ids = self._responder.unstarted_repeat_ids
+        """Only a logged vote ends a repeat, so a new leader starts the unfinished ones again."""
+        is_pending, can_start = False, True
+        voted_ids = self._responder.voted_repeat_ids
         for release in query.releases:
             event = self._find_event(release.commit_sequence, RESTORED_KIND)
             if event is None or not self._needs_repeat(event):
                 continue
             if not query.is_poll:
-                unstarted_ids.add(event.release_id)
-            if event.release_id in unstarted_ids and not is_postponed:
+                voted_ids.discard(event.release_id)  # The cause of that no can have ended.
+            if event.release_id not in voted_ids:
                 fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
                 request = ReleaseRequest(
                     *(0, event.release_id, *fields),
                     requires_charged_draws=True,
                     restrictions=(Restriction((self._machine.name,), event.restricted_ids),),
                 )
-                if self._responder.start_repeat(Prepare(event.dataset, 0, (request,))):
-                    unstarted_ids.remove(event.release_id)
-                else:
-                    is_postponed = True
-            is_pending |= self._responder.is_repeat_pending(event.release_id)
-        return is_pending or is_postponed
+                call, is_pending = Prepare(event.dataset, 0, (request,)), True
+                can_start = can_start and self._responder.start_repeat(call)
+        return is_pending
 
     def _needs_repeat(self, event: AuditEvent) -> bool:
         restoration = self._machine.administration.restoration

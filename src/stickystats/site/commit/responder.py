@@ -92,7 +92,7 @@ class Responder:
         self._calls: dict[bytes, _PendingCall] = {}  # By call id.
         self._jobs: dict[DrawJob, tuple[_PendingCall, int]] = {}  # With the index in `steps`.
         self._attempt_count = self._sealed_bytes = 0  # Since the last flush.
-        self.unstarted_repeat_ids: set[bytes] = set()  # Release ids. The next poll starts them.
+        self.voted_repeat_ids: set[bytes] = set()  # Release ids. A poll repeats none of them.
         self.now_ms = now_ms
 
     def receive_call(self, call: messages.Call, route: Route) -> None:
@@ -128,24 +128,22 @@ class Responder:
     def start_repeat(self, body: Prepare) -> bool:
         """Compute the draws of the one restored release in `body`, and log the vote on it.
 
-        Return False if its validation is postponed. The caller must then call again.
+        Return False if it cannot start yet. Until `voted_repeat_ids` has it, call again.
         """
         [request], dataset = body.requests, self._machine.state.datasets[body.dataset]
-        call_id = REPEAT_CALL_PREFIX + request.release_id
-        repeat_count = sum(pending.is_repeat for pending in self._calls.values())
-        if call_id not in self._calls and repeat_count < MAX_PENDING_REPEATS:
-            restoration = self._machine.administration.restoration
-            dataset = restoration.copy_with_restored_rosters(dataset, request.release_id)
-            step = self._planner.plan_request(dataset, body, request, self._get_time_ms())
-            if step is None:
-                return False
-            pending = self._calls[call_id] = _PendingCall(call_id, body, {}, is_repeat=True)
-            pending.load = limits.measure_call(dataset, body)
-            self._run_steps(pending, [step])
+        if (call_id := REPEAT_CALL_PREFIX + request.release_id) in self._calls:
+            return True
+        if sum(pending.is_repeat for pending in self._calls.values()) >= MAX_PENDING_REPEATS:
+            return False
+        restoration = self._machine.administration.restoration
+        dataset = restoration.copy_with_restored_rosters(dataset, request.release_id)
+        step = self._planner.plan_request(dataset, body, request, self._get_time_ms())
+        if step is None:
+            return False
+        pending = self._calls[call_id] = _PendingCall(call_id, body, {}, is_repeat=True)
+        pending.load = limits.measure_call(dataset, body)
+        self._run_steps(pending, [step])
         return True
-
-    def is_repeat_pending(self, release_id: bytes) -> bool:
-        return REPEAT_CALL_PREFIX + release_id in self._calls
 
     def is_job_needed(self, job: DrawJob) -> bool:
         return job in self._jobs
@@ -163,6 +161,8 @@ class Responder:
         pending = self._calls.get(entry.call_id)
         # Otherwise the entry is a deposed leader's, and this leader's own follows.
         if pending is not None and pending.is_proposed:
+            if pending.is_repeat:
+                self.voted_repeat_ids.add(entry.call_id.removeprefix(REPEAT_CALL_PREFIX))
             self._finish_call(pending)
 
     def flush(self) -> None:

@@ -7,7 +7,9 @@ from stickystats.protocol.messages import Commit
 from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
 from tests.simulation import direct
 from tests.simulation.fixtures import DATASET, Table, create_roster
+from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import build_admit_command
+from tests.support.repair import create_pooled_coordinator, finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 
 SITES = tuple(f"site-{letter}" for letter in "abcdefg")
@@ -71,3 +73,23 @@ def test_repeat_ignores_a_recovered_release_with_the_cost_for_the_smaller_roster
         assert repeat_pinned_request(coordinator, network_id) == expected_id
     coordinator.change_roster(*SITES[:2])
     assert repeat_pinned_request(coordinator, network_id) == expected_id
+
+
+def test_pooled_margin_keeps_its_first_release_through_a_repair():
+    coordinator, body = create_pooled_coordinator(), BODY | {"output": "pooled"}
+
+    def request_release(max_colluding, statistic):
+        set_max_colluding(coordinator.sites["site-a"], max_colluding)
+        coordinator.settle_messages()
+        command = build_admit_command(coordinator, body | {"statistics": [statistic]})
+        return coordinator.apply_command(command).release_id
+
+    [margin], [cost] = BODY["statistics"], build_admit_command(coordinator, body).costs
+    with coordinator.roll_back_on_exit():
+        request_release(0, margin | {"where": "age >= 2"})
+        expected_id = request_release(1, margin)
+        explicit = {"kind": "count", "where": margin["where"], "rho": cost.removeprefix("rho=")}
+        assert request_release(0, explicit) != expected_id
+        assert request_release(0, margin) == expected_id
+    finish_repair(coordinator)
+    assert request_release(0, margin) == expected_id

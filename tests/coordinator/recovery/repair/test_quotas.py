@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import Commit
@@ -221,3 +222,15 @@ def test_two_lost_attempts_of_one_release_keep_their_own_payers(coordinator, sec
     finish_repair(coordinator)
     assert coordinator.read_document(release_id)
     assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
+
+
+def test_repair_recovers_what_a_restore_by_version_050_lost(coordinator, monkeypatch):
+    omit_decisions(monkeypatch)
+    monkeypatch.setattr(LogPositions, "reveals_rollback", lambda *_: False)  # Sites had none.
+    coordinator.machine.state.last_unrecorded_attempt = coordinator.machine.state.last_attempt
+    with coordinator.roll_back_on_exit(is_restore=False):
+        release_id = request_as(coordinator, "ada", FIRST)
+        document = coordinator.read_document(release_id)
+    assert coordinator.recover_history() == [] and not coordinator.machine.state.rollback_id
+    assert coordinator.read_document(release_id) == document
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]

@@ -77,11 +77,13 @@ def find_decision(machine: CoordinatorMachine, lost: LostRelease) -> Decision | 
     if not records or not (lost.is_verified or is_unanimous):
         return None
     first = _select_record(records)
-    if first.decision or not state.rollback_id:
+    # A restore by version 0.5.0 or earlier set no `rollback_id`.
+    if first.decision or not (state.rollback_id or state.last_unrecorded_attempt):
         return first.decision
     members = machine.archive.get_roster(state.datasets[first.dataset].roster_id).site_names
     site = min(lost.records)
     may_be_unsigned = not state.are_lost_commits_signed and site not in state.repaired_sites
+    may_be_unsigned &= bool(state.rollback_id)
     is_accepted = len(records) > 1 or members == [site] or may_be_unsigned
     analysts = {record.analyst for record in records}
     is_disputed = len(analysts) > 1 and state.are_lost_commits_signed

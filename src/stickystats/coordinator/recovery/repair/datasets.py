@@ -13,7 +13,7 @@ from stickystats.protocol.messages import Name, SchemaPart
 from stickystats.protocol.policy import list_policy_roster_ids
 from stickystats.protocol.repair_messages import JoinedDataset
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.protocol.schema_transfer import SchemaDownload
+from stickystats.protocol.schema_transfer import SchemaDownload, get_schema_digest
 
 
 def copy_datasets(run: RepairRun, sites: list[str]) -> Task[None]:
@@ -52,6 +52,14 @@ def _copy_lineage(run: RepairRun, site: str, name: str, joined: JoinedDataset) -
 def _copy_schemas(run: RepairRun, site: str, name: str, digests: tuple[bytes, ...]) -> Task[None]:
     is_trusted = run.machine.state.needs_repair(site)
     for index, digest in enumerate(digests):
+        versions = run.machine.state.datasets[name].schemas
+        is_next = len(versions) == index and digests[:index] == tuple(
+            map(get_schema_digest, versions)
+        )
+        if is_next and is_trusted and run.machine.state.rules_version >= 3:
+            # A digest does not identify it: a return to an earlier vocabulary repeats one.
+            schema = yield from _fetch_schema(run, site, name, digest)
+            yield from run.submit_command(commands.RecoverSchema(name, schema, True, index + 1))
         known_digests = get_schema_versions(run.machine.state.datasets[name]).keys()
         if digest not in known_digests:
             schema = yield from _fetch_schema(run, site, name, digest)

@@ -42,6 +42,8 @@ def finish_repair(state: CoordinatorState, command: FinishRepair) -> None:
         state.repaired_sites = sorted({*state.repaired_sites, *command.sites})
         awaited_sites = set(state.awaited_sites).difference(command.sites)
         state.awaited_sites = sorted(awaited_sites.union(command.awaited_sites))
+        failures = state.repair_failures | dict(command.failures)
+        state.repair_failures = {site: cause for site, cause in failures.items() if cause}
 
 
 def has_uncharged_draws(machine: CoordinatorMachine, release: CopiedRelease) -> bool:

@@ -9,7 +9,7 @@ from stickystats.coordinator.state.registry import schemas
 from stickystats.coordinator.state.registry.returning_rosters import index_rosters
 from stickystats.protocol.messages import UsedNetwork
 from stickystats.protocol.roster import Roster, check_roster, get_roster_id
-from stickystats.query.schema.model import decode_schema
+from stickystats.query.schema.model import Schema, decode_schema
 
 RegistryCommand = commands.RecoverDataset | commands.RecoverSchema | commands.RecoverRoster
 
@@ -20,6 +20,9 @@ def apply_registry_command(machine: CoordinatorMachine, command: RegistryCommand
         _add_dataset(machine, command)
     elif isinstance(command, commands.RecoverRoster):
         _add_roster(machine, command.roster)
+    elif command.version:
+        machine.registry.get_dataset(command.dataset)
+        schemas.append_version(machine.state, command.dataset, command.schema, command.version)
     else:
         machine.registry.get_dataset(command.dataset)
         schemas.recover_schema(machine.state, command.dataset, command.schema, command.may_append)
@@ -27,14 +30,25 @@ def apply_registry_command(machine: CoordinatorMachine, command: RegistryCommand
 
 
 def check_new_columns(machine: CoordinatorMachine, command: commands.ExtendSchema) -> None:
-    """A lost schema can define the same column differently, and no version could have both."""
+    """A lost schema can define the same column differently, and no version could have both.
+
+    That applies to event tables too. A new vocabulary would precede the lost, earlier ones.
+    """
     schema = decode_schema(command.schema)
-    dataset = machine.registry.get_dataset(schema.dataset)
-    if (
-        len(schema.columns) > len(decode_schema(dataset.schemas[-1]).columns)
-        and not dataset.is_open
+    dataset, gate = machine.registry.get_dataset(schema.dataset), machine.admission.gate
+    latest = decode_schema(dataset.schemas[-1])
+    has_new_column = len(schema.columns) > len(latest.columns)
+    if machine.state.rules_version < 3:
+        if has_new_column and not dataset.is_open:
+            machine.registry.check_dataset_is_open(schema.dataset)
+    elif gate.awaits_sites(schema.dataset) and (
+        has_new_column or _get_event_fields(schema) != _get_event_fields(latest)
     ):
-        machine.registry.check_dataset_is_open(schema.dataset)
+        gate.check_dataset(schema.dataset)
+
+
+def _get_event_fields(schema: Schema) -> tuple[object, ...]:
+    return schema.tables, schema.observation_periods, schema.vocabulary
 
 
 def record_networks(machine: CoordinatorMachine, command: commands.RecordNetworks) -> None:

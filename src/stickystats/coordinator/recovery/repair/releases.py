@@ -5,7 +5,7 @@ Only a site whose own rollback lost the values computes them again, and votes.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -26,7 +26,7 @@ from stickystats.query.statistics.codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
-REPEAT_TIMEOUT_MS = 300_000.0
+REPEAT_TIMEOUT_MS = 300_000.0  # Then other sites get their turn, and the next run continues.
 
 
 @dataclass(slots=True, eq=False)
@@ -50,7 +50,7 @@ class ReleaseCopier:
         self._state, self._archive = run.machine.state, run.machine.archive
         self._reader = CommitReader(run)
         self._networks = NetworkFinder(run)
-        self._timed_out_sites: set[str] = set()
+        self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
 
     def copy_releases(self, sites: list[str], ready_sites: list[str]) -> Task[None]:
@@ -93,8 +93,19 @@ class ReleaseCopier:
                     "its analyst needs the latter id"
                 )
 
+    def list_changed_failures(self) -> tuple[tuple[str, str], ...]:
+        """Return the changes to `CoordinatorState.repair_failures`. An empty cause removes one."""
+        state, sites = self._state, self._reader.listed_sites - self._run.failed_sites
+        return tuple(
+            (site, cause)
+            for site in sorted(sites if state.rules_version >= 3 else ())
+            if (cause := self._failures.get(site, "")) != state.repair_failures.get(site, "")
+        )
+
     def _log_groups(self, groups: _Groups) -> Task[None]:
         for (roster_id, _), copies in groups.items():
+            if roster_id:  # A repeat of a pooled margin finds the release that was admitted first.
+                copies.sort(key=lambda copy: copy.entry.origin.attempt)
             for batch in _split_batches(copies):
                 if roster_id:
                     yield from self._add_documents(batch)
@@ -135,7 +146,7 @@ class ReleaseCopier:
             cause = f"the operator must repeat the change to a roster of {min(lost.records)} alone"
         else:
             return recorded.record.roster_id
-        run.add_problem(lost.records, cause, 1)
+        (run.add_problem if missing_sites else self._add_failure)(lost.records, cause, 1)
         return b""
 
     def _is_ended_by_drop(self, attempt: int) -> bool:
@@ -168,7 +179,7 @@ class ReleaseCopier:
                 yield from self._assemble_documents(batch, replies)
                 batch = [copy for copy in batch if not copy.entry.document]
                 if batch and (assembly_count := assembly_count + 1) == MAX_ASSEMBLY_COUNT:
-                    return run.add_problem(sites, "a site's reply is invalid", len(batch))
+                    return self._add_failure(sites, "a site's reply is invalid", len(batch))
             for index, site in failed_sites.items():
                 self._report_lost_values(batch[index].entry, site)
             batch = [copy for index, copy in enumerate(batch) if index not in failed_sites]
@@ -177,11 +188,9 @@ class ReleaseCopier:
         run, restored = self._run, [copy for copy in batch if copy.lost.records[site].is_restored]
         query = recovery.RepeatReleases(self._list_commits(restored, site))
         deadline_ms = run.now_ms + REPEAT_TIMEOUT_MS
-        while restored and site not in self._timed_out_sites:
-            if not (yield from run.query_sites({site: query}, bool)).get(site):
-                break
+        while restored and (yield from run.query_sites({site: query}, bool)).get(site):
             if run.now_ms >= deadline_ms:
-                self._timed_out_sites.add(site)
+                return run.fail_site(site, "is still computing the values that its rollback lost")
             query = replace(query, is_poll=True)
             yield from run.wait_until(lambda: False, 1000 * recovery.POLL_INTERVAL_S)
 
@@ -216,7 +225,12 @@ class ReleaseCopier:
             f"{site} has lost its values, and needs their snapshot's rows, their roster "
             "and a policy that allows them; its `site audit` shows the cause"
         )
-        run.add_problem(entry.snapshots, cause, 1)
+        self._add_failure(entry.snapshots, cause, 1)
+
+    def _add_failure(self, sites: Collection[str], cause: str, release_count: int) -> None:
+        """As `RepairRun.add_problem`, for a cause whose end starts no run."""
+        self._run.add_problem(sites, cause, release_count)
+        self._failures |= dict.fromkeys(sites, cause)
 
     def _is_charge_pending(self, entry: CopiedRelease) -> bool:
         """Return whether `entry` has no release, and an attempt with a payer can still log it.

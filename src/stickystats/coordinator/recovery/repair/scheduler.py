@@ -164,10 +164,13 @@ class RepairScheduler:
             copier = ReleaseCopier(run)
             yield from copier.copy_releases(sites, ready_sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
+            failures = copier.list_changed_failures()
             if not set(finished_sites).isdisjoint(self._due_sites):
                 awaited_sites = tuple(sorted(copier.awaited_sites))
-                command = FinishRepair(state.epoch, finished_sites, awaited_sites)
+                command = FinishRepair(state.epoch, finished_sites, awaited_sites, failures)
                 yield from run.submit_command(command)
+            elif failures:
+                yield from run.submit_command(FinishRepair(state.epoch, (), (), failures))
         except RepairError as error:
             for site in sites:
                 run.fail_site(site, f"is not repaired: {error}")

@@ -22,6 +22,10 @@ def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> 
         detail = machine.admission.gate.describe_lost_roster_change(name)
         if detail and dataset.proposed_roster_id is None:
             yield detail
+    for cause in dict.fromkeys(
+        cause for site, cause in state.repair_failures.items() if state.sites[site].authority
+    ):
+        yield f"lost releases are not recovered: {cause}; then run `stickystats network repair`"
     for site, record in state.sites.items():
         for name, view in record.datasets.items() if record.authority else ():
             known, snapshot = state.datasets.get(name), view.current_snapshot or ""

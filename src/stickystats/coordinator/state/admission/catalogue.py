@@ -123,7 +123,11 @@ class Catalogue:
                 if pending.attempt:
                     self._ledger.refund(pending)
                 self._queue.remove_request(pending)
-            self._mechanisms.record_admission(request)
+            if self._state.rules_version < 3:
+                self._mechanisms.record_admission(request)
+            elif pending is None:
+                self._mechanisms.record_admission(request)
+                self._queue.allocate_sequence()  # It is the order of that admission.
             self.save_release(request, document, ())
         self.record_payers(decision)
         self._retry_waiting(request.dataset)

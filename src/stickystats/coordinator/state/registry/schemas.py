@@ -131,6 +131,16 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
     dataset.schemas.append(encoded)
 
 
+def append_version(state: CoordinatorState, name: str, encoded: bytes, version: int) -> None:
+    """Restore a lost `version`, which can equal an earlier one, unless that number is in use."""
+    dataset = state.datasets[name]
+    if version != len(dataset.schemas) + 1:
+        return
+    check_schema_size(state, encoded)
+    if is_schema_subset(decode_schema(dataset.schemas[-1]), decode_schema(encoded)):
+        dataset.schemas.append(encoded)
+
+
 def list_approved_digests(dataset: Dataset, view: DatasetView) -> tuple[bytes, ...]:
     numbered_schemas = dataset.schemas[: view.schema_count]
     return view.schema_digests or tuple(map(get_schema_digest, numbered_schemas))

@@ -11,7 +11,7 @@ from stickystats.site.commit.votes.obstacles import plan_obstacle
 from stickystats.site.commit.votes.requests import (
     RequestValidator,
     get_validator,
-    select_vocabulary,
+    select_vocabularies,
 )
 from stickystats.site.state.commands import PrepareAttempt
 from stickystats.site.state.draws import are_draws_charged
@@ -138,5 +138,5 @@ class PreparePlanner:
         )
         job = DrawJob(entry, fingerprint, *draws, schema, masker, unpaid_statistics=unpaid)
         if job.has_events:
-            job.vocabulary = select_vocabulary(dataset, call, request)
+            job.vocabularies = select_vocabularies(dataset, call, request)
         return job

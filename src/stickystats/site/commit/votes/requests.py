@@ -147,17 +147,21 @@ def create_refusal(error: BaseException) -> Refusal:
     return Refusal("site_policy", str(error)[:MAX_DETAIL_LENGTH])
 
 
-def select_vocabulary(dataset: Dataset, call: Prepare, request: ReleaseRequest) -> str | None:
+def select_vocabularies(
+    dataset: Dataset, call: Prepare, request: ReleaseRequest
+) -> tuple[str | None, ...]:
     """Return the digest that the request's schema version pins, if the steward has approved it.
 
-    Otherwise the latest approved one serves: it gives each code set the same digest, or a refusal.
+    Otherwise, as for a restored release, return every approved one, latest first. Each gives a code
+    set the same digest, or a refusal.
     """
-    schemas = (
+    schemas = [
         schema
-        for schema in reversed(dataset.schemas)
+        for schema in dataset.schemas
         if call.schema_versions.get(get_schema_digest(schema)) == request.schema_version
-    )
-    return decode_cached_schema(next(schemas, dataset.schemas[-1])).vocabulary
+    ]
+    candidates = map(decode_cached_schema, reversed(schemas[-1:] or dataset.schemas))
+    return tuple(dict.fromkeys(schema.vocabulary for schema in candidates))
 
 
 def get_validator(dataset: Dataset, snapshot: str) -> DefinitionValidator:

@@ -1,0 +1,50 @@
+"""A repair ends only with each document, or with a logged cause, whatever interrupts it."""
+
+import pytest
+
+from stickystats.coordinator.recovery.repair import releases
+from stickystats.coordinator.recovery.repair.status import list_repair_problems
+from stickystats.site.state.commands import UpdatePolicy
+from tests.coordinator.recovery.repair.test_restored_sites import lose_values_and_documents
+from tests.simulation.fixtures import DATASET
+from tests.support.repair import assert_recovered, finish_repair, request_repair
+from tests.support.rollbacks import RestorableCoordinator
+
+
+@pytest.fixture
+def coordinator():
+    return RestorableCoordinator()
+
+
+@pytest.mark.parametrize("interruption", ["election", "timeout", "postponed vote"])
+def test_interrupted_repeat_loses_no_release(coordinator, interruption, monkeypatch):
+    site, jobs = coordinator.sites["site-a"], []
+    if interruption == "timeout":
+        monkeypatch.setattr(releases, "REPEAT_TIMEOUT_MS", 1000.0)
+    with lose_values_and_documents(coordinator, site) as documents:
+        responder = site.application._responder
+        start_job, responder._start_job = responder._start_job, jobs.append
+    finish_repair(coordinator)
+    assert len(jobs) == len(documents) and not coordinator.dataset.is_open
+    responder._start_job = start_job
+    if interruption == "election":
+        site.application.set_leadership(True)
+    for job in jobs if interruption == "timeout" else ():
+        start_job(job)
+    for job in jobs if interruption == "postponed vote" else ():
+        site.application.finish_job(job, "retry")
+    assert_recovered(coordinator, documents)
+
+
+def test_status_shows_a_refused_repeat_until_a_repair_succeeds(coordinator):
+    site = coordinator.sites["site-a"]
+    with lose_values_and_documents(coordinator, site):
+        site.submit(UpdatePolicy(DATASET, is_paused=True))
+    finish_repair(coordinator)
+    coordinator.restart()
+    [problem] = list_repair_problems(coordinator.machine, None)
+    assert coordinator.dataset.is_open and "site-a has lost its values" in problem
+    site.submit(UpdatePolicy(DATASET, is_paused=False))
+    coordinator.settle_messages()
+    assert request_repair(coordinator).problems == ()
+    assert not list(list_repair_problems(coordinator.machine, None))
