@@ -14,6 +14,7 @@ from tests.coordinator.state.registry.test_schemas import (
     create_schema,
     extend_schema,
     get_current_schema,
+    lose_published_schemas,
 )
 from tests.query.test_event_requests import define_body, encode_body
 from tests.simulation.fixtures import DATASET
@@ -48,6 +49,14 @@ def test_return_to_an_earlier_vocabulary_keeps_every_version(coordinator):
     finish_repair(coordinator)
     assert get_current_schema(coordinator) == pin_vocabulary(SECOND_DIGEST)
     assert coordinator.dataset.schemas == expected_versions
+
+
+def test_vocabulary_of_a_dropped_site_does_not_supersede_a_newer_one(coordinator):
+    extend_schema(coordinator, pin_vocabulary(FIRST_DIGEST))
+    with lose_published_schemas(coordinator, pin_vocabulary(SECOND_DIGEST)):
+        coordinator.change_roster("site-b", "site-c")
+        extend_schema(coordinator, newest := pin_vocabulary("c" * 64))
+    assert coordinator.dataset.schemas[-2:] == [pin_vocabulary(SECOND_DIGEST), newest]
 
 
 @pytest.mark.parametrize("is_restore", [False, True])

@@ -5,6 +5,7 @@ import pytest
 
 from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
 from stickystats.protocol import messages
 from stickystats.protocol import repair_messages as recovery
 from stickystats.query.identity import get_statistic_id
@@ -14,7 +15,7 @@ from tests.simulation import fixtures
 from tests.simulation.attempt_calls import Commit
 from tests.simulation.direct import COORDINATOR_PEER, SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SECOND_DATASET
-from tests.support.repair import assert_recovered, publish_documents
+from tests.support.repair import assert_recovered, finish_repair, publish_documents
 from tests.support.rollbacks import RestorableCoordinator
 
 SECOND_SCHEMA = encode_schema(fixtures.SCHEMAS[SECOND_DATASET][0])
@@ -179,3 +180,37 @@ def test_site_resends_values_only_for_the_release_that_it_committed():
     sequences = range(site.application.machine.state.sequence + 2)
     assert sum(is_sealed(committed, sequence) for sequence in sequences) == 1
     assert not any(is_sealed(other, sequence) for other in others for sequence in sequences)
+
+
+def test_lost_dataset_keeps_the_site_that_a_standing_approval_dropped(coordinator):
+    command = commands.ProposeRoster(SECOND_DATASET, SITE_NAMES[:2])
+    with coordinator.roll_back_on_exit():
+        create_second_dataset(coordinator)
+        for site in coordinator.sites.values():
+            site.submit(site_commands.UpdatePolicy(SECOND_DATASET, max_dropped_sites=1))
+        coordinator.apply_command(command)
+        network_id = coordinator.machine.state.datasets[SECOND_DATASET].network_snapshot_id
+        documents = publish_documents(coordinator, PROBE_QUERIES[:1], SECOND_DATASET)
+    assert_recovered(coordinator, documents)
+    assert coordinator.machine.registry.list_missing_sites(network_id) == ["site-c"]
+    coordinator.apply_command(command)
+    coordinator.publish_snapshot("site-a", "s1", dataset=SECOND_DATASET)
+    new_id = coordinator.machine.state.datasets[SECOND_DATASET].network_snapshot_id
+    for item in (network_id, new_id):
+        assert coordinator.machine.registry.list_missing_sites(item) == ["site-c"]
+
+
+def test_late_recovery_keeps_the_newest_earlier_release(coordinator):
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        documents = publish_documents(coordinator, PROBE_QUERIES[:1])
+    dropped_site = coordinator.sites.pop("site-c")
+    finish_repair(coordinator)
+    coordinator.change_roster(*SITE_NAMES[:2])
+    coordinator.application.driver.publisher.get_time_ms = lambda: 1  # Time 0 saves no origin.
+    [expected_id] = publish_documents(coordinator, PROBE_QUERIES[:1])
+    coordinator.sites[dropped_site.name] = dropped_site
+    assert_recovered(coordinator, documents)
+    machine = coordinator.machine
+    command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, PROBE_QUERIES[:1])
+    request = machine.admission.create_request(command, coordinator.dataset.network_snapshot_id)
+    assert find_earlier_release(machine.state, machine.archive, request)[0] == expected_id

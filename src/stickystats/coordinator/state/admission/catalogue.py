@@ -11,6 +11,7 @@ from stickystats.coordinator.state.accounting.restrictions import (
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.admission.pooled import PooledMechanisms
 from stickystats.coordinator.state.admission.saved_release_lookup import (
+    has_later_release,
     index_release,
 )
 from stickystats.coordinator.state.archive import (
@@ -60,11 +61,17 @@ class Catalogue:
             request.document_part_keys.append(entry.key)
             self._archive.put_document_part(entry.key, entry.content)
 
-    def save_release(self, request: Request, document: bytes, part_keys: tuple[bytes, ...]) -> None:
+    def save_release(
+        self,
+        request: Request,
+        document: bytes,
+        part_keys: tuple[bytes, ...],
+        is_latest: bool = True,
+    ) -> None:
         number = self.add_entry(request, request.release_id, request.network_snapshot_id)
         self._archive.put_document(number, document)
         self._archive.put_release(request.release_id, Saved(number, part_keys))
-        index_release(self._state, self._archive, request)
+        index_release(self._state, self._archive, request, is_latest)
 
     def add_entry(
         self, request: Request, release_id: bytes | None, network_snapshot_id: bytes
@@ -128,7 +135,8 @@ class Catalogue:
             elif pending is None:
                 self._mechanisms.record_admission(request)
                 self._queue.allocate_sequence()  # It is the order of that admission.
-            self.save_release(request, document, ())
+            is_late = self._state.rules_version >= 3 and has_later_release(self._archive, request)
+            self.save_release(request, document, (), is_latest=not is_late)
         self.record_payers(decision)
         self._retry_waiting(request.dataset)
         return draws

@@ -13,9 +13,21 @@ MAX_SEARCHED_NETWORKS = 64  # Only until the releases of version 0.5.0 or earlie
 INDEX_STEP_ENTRIES = 64  # Per log entry. A change needs a new `rules_version`.
 
 
-def index_release(state: CoordinatorState, archive: Archive, request: Request) -> None:
+def has_later_release(archive: Archive, request: Request) -> bool:
+    """Return whether the indexed release has a later attempt than the recovered `request`."""
+    latest = archive.get_latest_release(_get_request_key(request.dataset, request.definitions))
+    saved = latest and archive.get_release(latest[0])
+    if not isinstance(saved, Saved):
+        return False
+    entry = archive.get_catalogue_entry(saved.number)
+    return archive.get_origin(saved.number, entry, "").attempt > request.attempt
+
+
+def index_release(
+    state: CoordinatorState, archive: Archive, request: Request, is_latest: bool = True
+) -> None:
     """Call on publication. Under `rules_version` 0, only a pooled release is indexed."""
-    if state.rules_version or read_mechanism(request.definitions[0]):
+    if is_latest and (state.rules_version or read_mechanism(request.definitions[0])):
         key = _get_request_key(request.dataset, request.definitions)
         archive.put_latest_release(key, request.release_id, request.network_snapshot_id)
     if state.rules_version >= 2:

@@ -243,6 +243,8 @@ class Registry:
         record = self._archive.get_network(network_snapshot_id).record
         if not record.missing_sites:
             return []
+        if self._list_lost_versions(self._archive.get_roster(record.roster_id)):
+            return list(record.missing_sites)
         return sorted(self._get_membership(record.dataset).intersection(record.missing_sites))
 
     def _get_membership(self, dataset_name: str) -> set[str]:
@@ -250,14 +252,25 @@ class Registry:
         return {*self._archive.get_roster(dataset.roster_id).site_names, *dataset.missing_sites}
 
     def _find_missing_sites(self, dataset_name: str, roster_id: bytes) -> tuple[str, ...]:
-        sites = self._archive.get_roster(roster_id).site_names
-        if not (omitted_sites := self._get_membership(dataset_name).difference(sites)):
+        roster = self._archive.get_roster(roster_id)
+        omitted_sites = self._get_membership(dataset_name).difference(roster.site_names)
+        lost_versions = self._list_lost_versions(roster) if self._state.rules_version >= 3 else ()
+        if not omitted_sites and not lost_versions:
             return ()
-        views = filter(None, (self.get_view(site, dataset_name) for site in sites))
+        views = filter(None, (self.get_view(site, dataset_name) for site in roster.site_names))
         approved_ids = filter(None, {view.policy.approved_roster_id for view in views})
-        rosters = filter(None, map(self._archive.find_roster, approved_ids))
-        approved_sites = {site for roster in rosters for site in roster.site_names}
-        return tuple(sorted(omitted_sites & approved_sites))
+        missing_sites = {
+            site
+            for approved in filter(None, map(self._archive.find_roster, approved_ids))
+            for site in approved.site_names
+            if site in omitted_sites or approved.version in lost_versions
+        }
+        return tuple(sorted(missing_sites.difference(roster.site_names)))
+
+    def _list_lost_versions(self, roster: Roster) -> range:
+        """Return those between the active roster and `roster`. Only a rollback leaves any."""
+        active = self._archive.get_roster(self._state.datasets[roster.dataset].roster_id)
+        return range(active.version + 1, roster.version)
 
     def _has_unreported_member(self, roster_id: bytes) -> bool:
         """Its report can show that an attempt is decided, which a drop must then not refuse."""

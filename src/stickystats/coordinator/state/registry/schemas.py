@@ -11,6 +11,8 @@ is withdrawn if no steward had approved it when a recovered version replaced it.
 from bisect import bisect_left
 from hashlib import sha256
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state.model import CoordinatorState, Dataset
 from stickystats.protocol.messages import DatasetView
 from stickystats.protocol.schema_transfer import (
@@ -23,6 +25,7 @@ from stickystats.query.schema.model import (
     InvalidSchema,
     Schema,
     decode_schema,
+    encode_schema,
     is_schema_subset,
 )
 
@@ -128,7 +131,11 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
         )
     if not is_latest_included:
         dataset.withdrawn_schema_versions += [n for n in live_versions if n > approved_version]
+    vocabulary = decode_version(live_versions[-1]).vocabulary
     dataset.schemas.append(encoded)
+    if state.rules_version >= 3 and dataset.is_open and vocabulary not in (None, schema.vocabulary):
+        # The operator can have pinned it since the repair, so it must stay the latest.
+        dataset.schemas.append(encode_schema(replace(schema, vocabulary=vocabulary)))
 
 
 def append_version(state: CoordinatorState, name: str, encoded: bytes, version: int) -> None:
