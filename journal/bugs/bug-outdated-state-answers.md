@@ -11,5 +11,8 @@ Found by independent testers (models), in six scripts.
 **Fix.** One [gate](../gate.md). A cancellation is no longer saved while it is closed, so the scripts that rely on that now get a 503 with no
 effect. Their case is `test_cancellation_has_no_effect_until_the_sites_have_reported`.
 
+**Wrong guess.** That the gate alone would end the last bug. The epoch aborts the request before the repeated cancellation arrives, which then got 204
+and left the key bound. So a cancellation of an aborted request now frees its keys, and a late copy of its call gets `cancelled`.
+
 **Tests.** `tests/coordinator/recovery/test_gate.py`, and `test_unknown_or_refused_id_is_unavailable_until_the_sites_report` in
 `tests/recovery/test_cold_start.py`

@@ -68,6 +68,26 @@ def test_cancellation_has_no_effect_until_the_sites_have_reported(coordinator, i
     assert coordinator.read_document(release_id)
 
 
+@pytest.mark.parametrize("canceller", ["ada", "ben", ADMINISTRATOR])
+def test_cancellation_after_an_epoch_frees_the_key_and_stops_a_late_copy(coordinator, canceller):
+    def submit_call(queries, call):
+        outcomes, command = [], create_admit_command("ada", queries, idempotency_key="key")
+        coordinator.application.submit(command, outcomes.append, call)
+        coordinator.flush()
+        return outcomes[0]
+
+    create_analysts(coordinator, "1", "ada", "ben")
+    release_id = submit_call([FIRST], commands.Call(bytes(16), 0)).release_id
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    coordinator.apply_command(commands.CancelRelease(canceller, release_id))
+    assert submit_call([FIRST], commands.Call(bytes(16), 1)).release_id == release_id
+    finish_repair(coordinator)
+    is_cancelled = canceller != "ben"
+    assert (coordinator.read_document(release_id) is None) == is_cancelled
+    assert (submit_call([SECOND], None).refusal is None) == is_cancelled
+
+
 def test_revocation_takes_effect_once_the_sites_have_reported(coordinator):
     create_analysts(coordinator, "1", "ada")
     release_id = add_pending_request(coordinator, "ada")

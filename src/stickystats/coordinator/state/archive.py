@@ -37,6 +37,7 @@ _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
 _EQUAL_ROSTERS = b"E"
+_ABORTED_KEYS = b"F"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
 _ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
@@ -474,6 +475,14 @@ class Archive:
 
     def is_key_group_aborted(self, key_group: int) -> bool:
         return self._records.get(_RELEASED_KEYS + key_group.to_bytes(8)) == _ABORTED_MARKER
+
+    def list_aborted_key_groups(self, release_id: bytes) -> list[tuple[int, str]]:
+        """Return each with its analyst, who is empty if the group is shared."""
+        record = self._records.get(_ABORTED_KEYS + release_id)
+        return msgspec.msgpack.decode(record, type=list[tuple[int, str]]) if record else []
+
+    def put_aborted_key_groups(self, release_id: bytes, groups: list[tuple[int, str]]) -> None:
+        self._records.put(_ABORTED_KEYS + release_id, encode(groups))
 
     def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
         """Record released `key_groups` for `rebind_key_groups`."""

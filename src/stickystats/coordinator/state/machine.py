@@ -249,7 +249,12 @@ class CoordinatorMachine:
         def is_aborted(release_id: bytes) -> bool:
             """A client retries a retryable refusal with the same call."""
             release = self.get_release(release_id)
-            return isinstance(release, RefusedRelease) and release.refusal.code == "unavailable"
+            if not isinstance(release, RefusedRelease) or release.refusal.code != "unavailable":
+                return False
+            is_personal = isinstance(command, commands.Admit) and (
+                release.personal_refusals.get(command.analyst) == CANCELLED_REFUSAL
+            )
+            return not (is_personal and self.state.rules_version >= 3)
 
         return apply_call(self.state, self._records, call, command, apply_authenticated, is_aborted)
 

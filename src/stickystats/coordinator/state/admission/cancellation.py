@@ -71,6 +71,8 @@ class Cancellations:
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         if isinstance(request, RefusedRelease):
+            if request.refusal.code == "unavailable" and self._state.rules_version >= 3:
+                self._cancel_aborted_request(release_id, request, analyst)
             return
         if not isinstance(request, Request) or request.is_decided:
             raise Refused("already_decided", DECIDED_DETAIL)
@@ -122,6 +124,20 @@ class Cancellations:
         """Apply the deferred cancellations, and those that a revocation's sweep has not reached."""
         if analysts := {*request.delivery.deferred_cancellations, *self._state.revocation_sweeps}:
             self._cancel_requesters(request, analysts)
+
+    def _cancel_aborted_request(
+        self, release_id: bytes, release: RefusedRelease, analyst: str
+    ) -> None:
+        """After a retryable refusal, keys stay bound and a copy of the call starts it again."""
+        is_administrator = self._state.analysts[analyst].is_administrator
+        if is_administrator:
+            self._archive.put_refusal(release_id, replace(release, refusal=CANCELLED_REFUSAL))
+        elif analyst in release.requesters:
+            refusals = release.personal_refusals | {analyst: CANCELLED_REFUSAL}
+            self._archive.put_refusal(release_id, replace(release, personal_refusals=refusals))
+        for key_group, name in self._archive.list_aborted_key_groups(release_id):
+            if is_administrator or name == analyst:
+                self._archive.release_key_group(key_group)
 
     def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
         """Return False if the cancellation is deferred."""

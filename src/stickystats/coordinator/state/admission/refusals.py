@@ -53,6 +53,11 @@ def refuse_request(
     if refusal.code == "unavailable":
         for key_group in request.delivery.key_groups:
             archive.abort_key_group(key_group)
+        if state.rules_version >= 3 and request.delivery.key_groups:  # For a later cancellation.
+            analysts = {item: name for name, item in request.delivery.key_groups_by_analyst.items()}
+            groups = archive.list_aborted_key_groups(request.release_id)
+            groups += [(item, analysts.get(item, "")) for item in request.delivery.key_groups]
+            archive.put_aborted_key_groups(request.release_id, groups)
     else:
         _release_keys(state, archive, queue, request)
     queue.remove_request(request)
