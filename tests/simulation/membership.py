@@ -54,7 +54,8 @@ class Operator:
         dataset = machine.state.datasets[name]
         if are_sites_suspended(machine.state):
             return ConfirmSites(())
-        if len(dataset.schemas) < self._schema_count and dataset.is_open:
+        awaits_sites = machine.admission.gate.awaits_sites(name)
+        if len(dataset.schemas) < self._schema_count and not awaits_sites:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
         if roster.site_names != self._members:
