@@ -1,7 +1,9 @@
 """Logs that released versions wrote replay with equal results, wherever the checkpoint falls.
 
 `python -m tests.faults.upgrade_replay OLD_CHECKOUT --first 106 --count 16 --output FILE` made each.
-That of 0.6.0 has `--count 37`, which covers every preset, and that of 0.7.0 `--count 19`.
+That of 0.6.0 has `--count 37`, which covers every preset, and that of 0.7.0
+`--first 0 --count 50`. Its simulator cancels nothing, so version 0.7.0 applied the commands of
+`--first 0 --count 12 --preset cancellations` too.
 """
 
 import lzma
@@ -12,8 +14,10 @@ import pytest
 
 from tests.faults.upgrade_replay import compare_log
 
+VERSIONS = [*(f"0.{minor}.0" for minor in range(1, 8)), "0.7.0-cancellations"]
 
-@pytest.mark.parametrize("version", [f"0.{minor}.0" for minor in range(1, 8)])
+
+@pytest.mark.parametrize("version", VERSIONS)
 def test_logs_replay_with_equal_results(version):
     encoded = Path(__file__).with_name(f"logs-{version}.msgpack.xz").read_bytes()
     logs = msgspec.msgpack.decode(lzma.decompress(encoded))

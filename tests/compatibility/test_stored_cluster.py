@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.compatibility import stored_cluster
-from tests.compatibility.stored_cluster import read_ledgers, request_document
+from tests.compatibility.stored_cluster import read_ledgers, request_document, request_events
 from tests.support.network import run_command
 
 
@@ -23,6 +23,11 @@ def test_stored_cluster_gives_the_same_answers(version, tmp_path):
         options = {"token": expected["token"], "headers": {"Idempotency-Key": "first"}}
         repeated = request_document(network, stored_cluster.CHECKPOINTED_STATISTICS, **options)
         assert repeated == expected["documents"][0]
+        if version >= "0.7.0":  # The last two documents were pending.
+            event_requests = [stored_cluster.SAVED_EVENT_STATISTICS]
+            event_requests += stored_cluster.PENDING_EVENT_REQUESTS
+            documents = [request_events(network, item) for item in event_requests]
+            assert documents == [expected["documents"][index] for index in (1, -2, -1)]
         assert read_ledgers(network) == expected["ledgers"]
 
         # The exports are on the file system of the machine that made the archive.
@@ -31,6 +36,9 @@ def test_stored_cluster_gives_the_same_answers(version, tmp_path):
             run_command("site", "unwatch", *arguments)
         first_time = request_document(network, stored_cluster.UNASKED_STATISTICS)
         assert first_time == expected["unasked_document"]
+        if version >= "0.7.0":
+            first_time = request_events(network, stored_cluster.UNASKED_EVENT_STATISTICS)
+            assert first_time == expected["unasked_event_document"]
         run_command("cluster", "reconcile", network.directory)
         for site in network.sites:
             run_command("site", "audit", network.directory / site, "--verify")

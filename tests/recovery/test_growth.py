@@ -91,7 +91,7 @@ def test_start_after_each_interruption_loses_nothing(create_network, tmp_path, o
             network.request_release([ages.create_new_count()], wait_s=0).json()["id"]
         )
         if write_count == 4:  # Neither configuration has a quorum of old replicas.
-            wait_until(lambda: "different peers" in "".join(network.read_log("site-01-r3")))
+            wait_until(lambda: "different peers" in "".join(network.read_log("site-01-r2")))
             assert all(status.state != "leader" for status in get_cluster_status(directory))
         else:
             assert ages.get_counts(network.get_release(release_ids[-1])) == EXPECTED_COUNTS

@@ -30,19 +30,15 @@ def forge_decision(world):
     return random.choice([*decisions, *world.coordinator.latest_decisions])
 
 
-def replace_report(status, **changes):
-    return replace(status, rollback=replace(status.rollback, **changes))
-
-
 def forge_status(world, status):
     """Claim a commit of every attempt if `status` has proofs, and otherwise a lost position."""
-    if status.rollback.commit_proofs is None:
+    if status.commit_proofs is None:
         world.counters["position forged"] += 1
-        position = forge_position(world.random, status.rollback.log_position)
-        return replace_report(status, log_position=position)
+        position = forge_position(world.random, status.log_position)
+        return replace(status, log_position=position)
     world.counters["commit proof forged"] += 1
     proofs = {number: forge_decision(world) for number in world.attempt_datasets}
-    return replace_report(status, commit_proofs=proofs | status.rollback.commit_proofs)
+    return replace(status, commit_proofs=proofs | status.commit_proofs)
 
 
 def forge_payers(world, answer):

@@ -144,7 +144,7 @@ class SiteGroup(Group):
             message = messages.decode_site_message(payload)
             if isinstance(message, messages.RecoveryAnswer):
                 return messages.encode(forge_payers(world, message))
-            if isinstance(message, messages.Status) and message.rollback.log_position:
+            if isinstance(message, messages.Status) and message.log_position:
                 # Sent in addition, because a site that never reports the truth may stall a dataset.
                 forged = messages.encode(forge_status(world, message))
                 world.network.send(node, world.network.nodes[peer.replica], forged)

@@ -23,6 +23,8 @@ def _convert_type(info, values_by_field):
         return _convert_type(item_info, values_by_field)
 
     match info:
+        case inspect.Metadata():
+            return convert(info.type)
         case inspect.StructType() | inspect.NamedTupleType():
             fields = {field.name: _convert_field(field, values_by_field) for field in info.fields}
             return st.builds(info.cls, **fields)

@@ -56,7 +56,7 @@ _EDITS = [
     ),
     (
         "coordinator/commit/coordinator.py",
-        "output.append((link.peer, encode(acknowledgement)))\n",
+        "output.append((link.peer, self._encode_message(acknowledgement, link)))\n",
         "@" + _SEND_GREETING,
     ),
     (

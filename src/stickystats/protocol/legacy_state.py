@@ -1,11 +1,11 @@
-"""Opens a state of version 0.6.0 or earlier, which has fields that were removed or moved since."""
+"""Opens a state of version 0.7.0 or earlier, which has fields that were removed or moved since."""
 
 from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec import inspect
 
-LAST_LEGACY_STATE_FORMAT = 2
+LAST_LEGACY_STATE_FORMAT = 3
 
 Part = TypeVar("Part")
 # A struct whose fields those versions stored in the struct that now holds it.

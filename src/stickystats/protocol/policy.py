@@ -38,8 +38,8 @@ def list_policy_roster_ids(policy: Policy) -> list[bytes]:
 
 
 def _is_blocked(analyst: str, blocked_names: tuple[str, ...], rules_version: int) -> bool:
-    """Entries of version 0.6.0 and earlier replay with an exact comparison."""
-    if rules_version < 2:
+    """Entries of version 0.7.0 and earlier replay with an exact comparison."""
+    if rules_version < 3:
         return analyst in blocked_names
     return get_name_key(analyst) in get_name_keys(blocked_names)
 

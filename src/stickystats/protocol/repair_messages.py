@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     CallId,
     Decision,
@@ -112,7 +113,8 @@ class CommitRecord(Message, frozen=True):
     restricted_ids: RestrictedIds
     analyst: Name
     purpose: Text
-    payers: SignedPayers  # Of its draws that a restore has charged.
+    # Of its draws that a restore has charged.
+    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
 
 
 class CommittedRelease(Message, frozen=True):

@@ -3,18 +3,25 @@
 It is JSON because amounts are integers wider than the 64 bits that MessagePack holds.
 """
 
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 
+from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT, convert_legacy_state
 
 State = TypeVar("State")
 
-STATE_FORMAT = 3  # Also versions the records that are stored with the state.
+STATE_FORMAT = 4  # Also versions the records that are stored with the state.
 
 
-def encode_state(state: msgspec.Struct) -> bytes:
+class _State(Protocol):
+    rules_version: int
+
+
+def encode_state(state: _State) -> bytes:
+    if state.rules_version < 3:  # A replica of version 0.7.0 may copy it.
+        return bytes([LAST_LEGACY_STATE_FORMAT]) + msgspec.json.encode(omit_added_fields(state))
     return bytes([STATE_FORMAT]) + msgspec.json.encode(state)
 
 

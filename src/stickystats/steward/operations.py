@@ -31,6 +31,7 @@ from stickystats.steward.source_checks import check_sources
 from stickystats.steward.unknown_codes import add_unknown_codes
 from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
 from stickystats.store.options import LoadError, LoadOptions, ProgressCallback
+from stickystats.versions import describe_required_upgrade
 
 if TYPE_CHECKING:
     from stickystats.ingest.load import LoadReport
@@ -86,6 +87,8 @@ def publish_snapshot(
         status = client.call_leader(methods.GetDataset(dataset))
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
+        if schema.tables and client.get_protocol_version() < 8:  # 0.7.0 cannot read the store.
+            raise ValueError(describe_required_upgrade("publishing events", client.site_name))
         is_rebinding = snapshot in status.snapshots
         options = msgspec.structs.replace(
             options or LoadOptions(), is_rebinding=is_rebinding, limits_row_codes=not is_rebinding

@@ -16,7 +16,6 @@ from stickystats.site.state import commands as site_commands
 from stickystats.site.state.audit import decode_audit_event
 from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
-from tests.simulation.forgeries import replace_report
 from tests.support.coordinator_log import CoordinatorLog
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import roll_back_site, save_site
@@ -129,9 +128,7 @@ class TestDetection:
         for expected_epoch in (1, 2, 3):
             assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[0]))
             coordinator.boot_from_disks(disks, is_restore)
-            positions = [
-                create_status(site).rollback.log_position for site in coordinator.sites.values()
-            ]
+            positions = [create_status(site).log_position for site in coordinator.sites.values()]
             assert {position.epoch for position in positions} == {expected_epoch}
 
     def test_override_starts_an_epoch(self, coordinator):
@@ -143,12 +140,12 @@ class TestDetection:
     @pytest.mark.parametrize("changes", [{"sequence": 10**9}, {"chain_hash": b"x", "epoch": 9}])
     def test_forged_position_starts_no_epoch(self, coordinator, changes):
         status = create_status(coordinator.sites[LAST_SITE])
-        position = replace(status.rollback.log_position, **changes)
-        coordinator.receive(LAST_SITE, replace_report(status, log_position=position))
+        position = replace(status.log_position, **changes)
+        coordinator.receive(LAST_SITE, replace(status, log_position=position))
         coordinator.flush()
         assert coordinator.machine.state.epoch == 0
         signed_position = coordinator.application.signer.sign_position(position)
-        coordinator.receive(LAST_SITE, replace_report(status, log_position=signed_position))
+        coordinator.receive(LAST_SITE, replace(status, log_position=signed_position))
         coordinator.flush()
         assert coordinator.machine.state.epoch == position.epoch + 1
 
@@ -163,7 +160,7 @@ class TestDetection:
         assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
 
     def test_deposed_leaders_entry_starts_no_epoch(self, coordinator):
-        position = create_status(coordinator.sites[LAST_SITE]).rollback.log_position
+        position = create_status(coordinator.sites[LAST_SITE]).log_position
         coordinator.restart()
         coordinator.propose(messages.encode(commands.StartEpoch(position)))
         coordinator.flush()
@@ -328,9 +325,7 @@ class TestFence:
         with coordinator.withhold_calls(Prepare, LAST_SITE):
             coordinator.apply_command(REQUEST)
         commit = site_commands.CommitAttempt(0, DATASET, coordinator.machine.state.last_attempt)
-        entry = site_commands.AttemptBatch(
-            0, b"call", (commit,), create_status(site).rollback.log_position
-        )
+        entry = site_commands.AttemptBatch(0, b"call", (commit,), create_status(site).log_position)
         coordinator.boot_from_disks(coordinator.copy_disks(), True, LAST_SITE)
         site.propose(messages.encode(entry))
         site.flush()

@@ -4,7 +4,7 @@ import pytest
 
 from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.state.commands import ProposeRoster
-from stickystats.protocol.messages import Commit, RollbackReport, Status
+from stickystats.protocol.messages import Commit, Status
 from stickystats.site.state.commands import PinRoster
 from tests.simulation.direct import HonestCoordinator
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
@@ -32,9 +32,7 @@ def list_problems(coordinator):
 
 
 def report_charged_total(coordinator, amount):
-    coordinator.receive(
-        DROPPED_SITE, Status(1, True, 0, None, rollback=RollbackReport(charged={DATASET: amount}))
-    )
+    coordinator.receive(DROPPED_SITE, Status(1, True, 0, None, charged={DATASET: amount}))
 
 
 def test_charge_that_awaits_settlement_is_not_reported_as_missing(coordinator):

@@ -92,7 +92,8 @@ def create_dataset(
     client = OperatorClient(directory, timeout_s)
     client.create_dataset(schema, unit.value, vocabulary)
     print(f"Created dataset {schema.dataset}, with budgets in {unit}.")
-    print(format_default_margin(client.get_dataset(schema.dataset).default_margin, unit))
+    if default_margin := client.get_dataset(schema.dataset).default_margin:
+        print(format_default_margin(default_margin, unit))
     print(f"Next: stickystats network roster {directory} --dataset {schema.dataset} --add SITE")
 
 
@@ -257,7 +258,7 @@ def _print_dataset(dataset: DatasetOverview) -> None:
         for site in dataset.sites
     ]
     print_table(["site", "membership", "snapshot", "has yet to", "state"], rows, text_count=5)
-    if dataset.default_margin.margin is not None:
+    if dataset.default_margin and dataset.default_margin.margin is not None:
         print(format_default_margin(dataset.default_margin, dataset.unit))
     if dataset.holding_releases:
         _print_holding_releases(dataset)

@@ -226,6 +226,8 @@ def show_budget(
     remaining = get_remaining_budget(budget)
     row = [dataset, *budget.values(), format_amount(remaining)]
     print_table(["dataset", *budget, "remaining"], [row], text_count=2)
+    if forecast is None:
+        return
     period = "today" if forecast.day_count == 1 else f"over the last {forecast.day_count} days"
     print(f"Rate of spending {period}: {budget['unit']} {forecast.daily_spending} a day.")
     if remaining <= 0:

@@ -35,6 +35,7 @@ from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.model import Outcome, Request
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol import messages
+from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import encode_state
@@ -255,6 +256,7 @@ class Coordinator:
                 self._get_position,
                 self._site_checks.get_signed_position,
                 lambda site: machine.state.needs_report(site) or machine.state.needs_repair(site),
+                self._get_shared_version,
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
@@ -307,7 +309,7 @@ class Coordinator:
                 problems=report.problems if report else (),
                 notices=report.notices if report else (),
             )
-            self._history_pages.append((peer, encode(page)))
+            self._history_pages.append((peer, self._encode_message(page, link)))
         else:
             self._receive_history_query(peer, link, message)
 
@@ -383,7 +385,7 @@ class Coordinator:
             return
         self._unacknowledged[link] = self._site_offer_versions[link.name] = status.offer_version
         self._skip_site_attempts(link)
-        self._repeat_revocations(link, status.rollback.lost_revocation_ids)
+        self._repeat_revocations(link, status.lost_revocation_ids)
         self._record_versions(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
@@ -467,7 +469,7 @@ class Coordinator:
                     page,
                     rollback_id=self.machine.state.rollback_id,
                 )
-                self._history_pages.append((peer, encode(page)))
+                self._history_pages.append((peer, self._encode_message(page, link)))
 
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
@@ -515,12 +517,19 @@ class Coordinator:
                     leader_nonce=link.leader_nonce,
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
-                    output.append((link.peer, encode(acknowledgement)))
+                    output.append((link.peer, self._encode_message(acknowledgement, link)))
                 if site.unsettled_attempts:
                     for abort in driver.calls.create_settlement_aborts(link.name):
                         driver.caller.send_once(abort, link)
         self._unacknowledged.clear()
         return output
+
+    def _encode_message(self, message: messages.CoordinatorMessage, link: Link) -> bytes:
+        return encode(reset_added_fields(message, self._get_shared_version(link)))
+
+    def _get_shared_version(self, link: Link) -> int:
+        """A site returns some of what it receives, maybe to another leader."""
+        return min(self._group.protocol_version, link.protocol_version)
 
     def _get_position(self, link: Link) -> messages.Position | None:
         logged = self.machine.state.sites[link.name].position

@@ -121,18 +121,17 @@ class Link:
             self.last_acknowledgement = None
         if status.leader_nonce != self.leader_nonce:
             self.leader_nonce, self.leader_since_ms = status.leader_nonce, now_ms
-        query, rollback, health = status.query, status.rollback, status.health
         self.peer, self.term, self.protocol_version = peer, status.term, status.protocol_version
         self.last_status_ms, self.is_serving = now_ms, status.is_serving
         self.event_number = status.event_number
-        self.schema_range, self.needs_sparse_floor = query.schema_range, query.needs_sparse_floor
-        self.charged, self.last_attempt = rollback.charged, rollback.last_attempt
-        self.rollback_id = rollback.rollback_id
-        self.fence_id = rollback.log_position.fence_id if rollback.log_position else b""
-        self.log_sequence = rollback.log_position.sequence if rollback.log_position else 0
-        self.package_version = health.package_version
-        self.drifted_datasets = health.drifted_datasets
-        self.blocked_datasets = health.blocked_datasets
+        self.schema_range, self.needs_sparse_floor = status.schema_range, status.needs_sparse_floor
+        self.charged, self.last_attempt = status.charged, status.last_attempt
+        self.rollback_id = status.rollback_id
+        self.fence_id = status.log_position.fence_id if status.log_position else b""
+        self.log_sequence = status.log_position.sequence if status.log_position else 0
+        self.package_version = status.package_version
+        self.drifted_datasets = status.drifted_datasets
+        self.blocked_datasets = status.blocked_datasets
         self.replicas[peer] = None
         return True
 

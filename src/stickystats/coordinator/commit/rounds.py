@@ -22,6 +22,7 @@ from stickystats.coordinator.commit.resends import ResendLimiter
 from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.coordinator.commit.scheduling.scheduler import Lane, select_lane
 from stickystats.protocol import messages
+from stickystats.protocol.added_fields import has_added_content, reset_added_fields
 from stickystats.protocol.messages import CallBody, LogPosition, Position
 
 MIN_TIMEOUT_MS = 10.0
@@ -100,9 +101,11 @@ class Caller:
         get_position: Callable[[Link], Position | None],
         get_log_position: Callable[[], LogPosition],
         is_suspended: Callable[[str], bool],
+        get_shared_version: Callable[[Link], int],
     ) -> None:
         """A site for which `is_suspended` holds gets no call, as if it were unreachable."""
         self._is_suspended = is_suspended
+        self._get_shared_version = get_shared_version
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
@@ -123,7 +126,7 @@ class Caller:
         followers: tuple[str, ...],
         reply_bytes: int = 0,
     ) -> Round:
-        call_id, encoded = next(self._call_ids), messages.encode_body(body)
+        call_id, encoded = next(self._call_ids), self._encode_body(body, links)
         limiters = self._limiters[type(body), select_lane(attempts[0].request)]
         sites = (links, dict.fromkeys(links), followers, limiters)
         self.rounds[call_id] = Round(call_id, body, encoded, reply_bytes, attempts, *sites)
@@ -135,7 +138,7 @@ class Caller:
     def send_once(self, body: CallBody, link: Link) -> None:
         """Send a call that belongs to no round."""
         if link.peer is not None and not self._is_suspended(link.name):
-            position, encoded = self._get_position(link), messages.encode_body(body)
+            position, encoded = self._get_position(link), self._encode_body(body, (link,))
             call = messages.Call(
                 position, next(self._call_ids), 1, encoded, self._get_log_position()
             )
@@ -225,6 +228,11 @@ class Caller:
                     self.deadline_ms, call_round.deadline_ms, call_round.recheck_ms
                 )
         return self._outbox.take_messages()
+
+    def _encode_body(self, body: CallBody, links: Links) -> bytes:
+        if has_added_content(body):  # Every site gets the same bytes.
+            body = reset_added_fields(body, min(map(self._get_shared_version, links)))
+        return messages.encode_body(body)
 
     def _transmit_if_due(self, call_round: Round, now_ms: float) -> None:
         links = [link for link in call_round.restarted_links if link in call_round.unanswered]

@@ -27,7 +27,7 @@ class SiteChecks:
 
     def check_position(self, link: Link, status: Status, now_ms: float) -> bool:
         """Return whether `status` may be acknowledged, which overwrites the site's position."""
-        position = status.rollback.log_position
+        position = status.log_position
         if (
             position is not None
             and self._positions.reveals_rollback(position)
@@ -45,11 +45,10 @@ class SiteChecks:
 
     def confirm_site(self, link: Link, status: Status, now_ms: float) -> None:
         """Log the report that a cold start or an epoch awaits, once the site is fenced."""
-        state, report = self._state, status.rollback
-        position, proofs = report.log_position, report.commit_proofs
+        state, position, proofs = self._state, status.log_position, status.commit_proofs
         if proofs is None or position is None or position.fence_id != state.fence_id:
             return
-        has_view = report.is_position_checked and link.name in state.outdated_sites
+        has_view = status.is_position_checked and link.name in state.outdated_sites
         if not has_view and not state.may_reveal_rollback(link.name):
             return
         proved_attempts = tuple(
@@ -59,7 +58,7 @@ class SiteChecks:
             and (decision := proofs.get(request.attempt))
             and self._signer.is_decision_authentic(request.attempt, request.release_id, decision)
         )
-        reported_ids = report.lost_revocation_ids
+        reported_ids = status.lost_revocation_ids
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
         event_number = status.event_number if has_view else None
         entry = ConfirmSite(state.fence_id, link.name, lost_ids, event_number, proved_attempts)

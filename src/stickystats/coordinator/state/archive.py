@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
+from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.protocol.messages import (
     Decision,
     EarlierPayer,
@@ -54,7 +55,7 @@ class NetworkRecord(Message, frozen=True):
     sites: tuple[str, ...]
     snapshots: tuple[str, ...]
     as_of: tuple[str | None, ...]
-    missing_sites: tuple[str, ...] = ()  # As `Dataset.missing_sites`, when it was recorded.
+    missing_sites: Since8[tuple[str, ...]] = ()  # As `Dataset.missing_sites`, when it was recorded.
 
     @property
     def context(self) -> tuple[int, int]:
@@ -88,7 +89,9 @@ class Redirect(Message, frozen=True, tag=2):
 class RefusedRelease(Message, frozen=True, tag=3):
     refusal: Refusal
     personal_refusals: dict[str, Refusal] = msgspec.field(default_factory=dict)  # By analyst.
-    requesters: tuple[str, ...] = ()  # Of this and earlier refusals. Since `rules_version` 2.
+    requesters: Since8[
+        tuple[str, ...]
+    ] = ()  # Of this and earlier refusals. Since `rules_version` 3.
 
 
 ClosedRelease = Saved | Redirect | RefusedRelease
@@ -178,7 +181,7 @@ def describe_record(key: bytes, value: bytes) -> object:
     if kind == _CATALOGUE:
         return _decode_catalogue_entry(value)
     if kind == _NETWORK:
-        return _decode_network(value)
+        return omit_added_fields(_decode_network(value))
     if kind == _IDEMPOTENCY and value:
         return _decode_idempotency(value)
     return value if kind in (_DOCUMENT, _DOCUMENT_PART, _ROSTER, _CHARGES, LIBRARY_PREFIX) else None
@@ -230,8 +233,7 @@ class Archive:
 
     def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
         if self.find_network(network_snapshot_id) is None:
-            fields = _omit_empty_end(*astuple(record))
-            self._records.put(_NETWORK + network_snapshot_id, encode(fields))
+            self._records.put(_NETWORK + network_snapshot_id, encode(record))
 
     def put_partial_network(self, network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
         """Return the id of a network snapshot of `sites` alone, which only the ledger uses."""
@@ -326,7 +328,7 @@ class Archive:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(_omit_empty_end(*astuple(entry))))
 
     def get_catalogue_digest(self, number: int) -> bytes:
-        """Return a hash chain of the release ids through `number`; b"" before `rules_version` 2."""
+        """Return a hash chain of the release ids through `number`; b"" before `rules_version` 3."""
         return self._records.get(_CATALOGUE_DIGEST + number.to_bytes(8)) or b""
 
     def extend_catalogue_digest(self, number: int, release_id: bytes | None) -> None:

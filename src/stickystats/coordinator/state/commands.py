@@ -67,7 +67,7 @@ class Admit(Message, frozen=True, tag=1):
     protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
     # Set if the API selected `network_snapshot_id` as an equivalent of the requested one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
-    lookup_network_id: bytes | None = None
+    lookup_network_id: Since8[bytes | None] = None
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -143,7 +143,7 @@ class SetDefaultQuota(Message, frozen=True, tag=10):
     total: str | None  # As in `Quota`. With `DEFAULT_QUOTA`, it follows the smallest site budget.
 
 
-class SetDefaultMargin(Message, frozen=True, tag=37):
+class SetDefaultMargin(Message, frozen=True, tag=131):
     dataset: str
     margin: int | None  # `None` is automatic.
 

@@ -44,10 +44,10 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
         "the attempt numbers": state.last_attempt,
         "the protocol versions": sorted(state.protocol_versions.items()),
         "the invitations": state.invitations,
-        "the sign-on settings": state.sign_on,
-        "the sessions": state.analyst_sessions,
         "the revocations": sorted(state.revocation_ids),
     }
+    if state.rules_version >= 3:
+        parts |= {"the sign-on settings": state.sign_on, "the sessions": state.analyst_sessions}
     for name, analyst in state.analysts.items():
         parts[f"the token of {name}"] = (
             analyst.token_hash,
@@ -56,7 +56,8 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
             analyst.is_token_suspended,
         )
         parts[f"the quota of {name}"] = analyst.quota
-        parts[f"the identity of {name}"] = analyst.identity
+        if analyst.identity is not None:
+            parts[f"the identity of {name}"] = analyst.identity
     for name, site in state.sites.items():
         parts[f"the keys and authority of {name}"] = (site.member, site.authority)
     for name, dataset in state.datasets.items():

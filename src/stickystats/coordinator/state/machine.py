@@ -100,6 +100,8 @@ class CoordinatorMachine:
             self._create_admission()
             upgrade_to_rules_2(self.state, self.admission)
             self._activate_held_rosters()
+        if rules_version < 3 <= self.state.rules_version:
+            self.state.unindexed_entry_count = self.state.catalogue_size  # For `question_index`.
         if not (isinstance(entry, commands.Submission) and isinstance(entry.command, _ADMISSIONS)):
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()

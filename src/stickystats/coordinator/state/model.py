@@ -77,9 +77,9 @@ class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     token_expires_ms: int | None = None
     is_token_suspended: bool = False
     quota_version: int = 0  # Counts the changes of `quota`, except under `rules_version` 0.
-    identity: Identity | None = None  # See `registry.sign_on`.
+    identity: Since8[Identity | None] = None  # See `registry.sign_on`.
     # `quota` and `has_default_quota`, while the provider's groups make this an administrator.
-    quota_before_promotion: tuple[dict[str, QuotaLimit], bool] | None = None
+    quota_before_promotion: Since8[tuple[dict[str, QuotaLimit], bool] | None] = None
 
 
 class Site(msgspec.Struct, forbid_unknown_fields=True):
@@ -132,7 +132,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
     default_quota: QuotaLimit = "default"
-    default_margin: int | None = None  # `None` is automatic; see `privacy.default_margin`.
+    default_margin: Since8[int | None] = None  # `None` is automatic; see `privacy.default_margin`.
     retry_sweep: Sweep | None = None  # Over the waiting requests.
     needs_retry: bool = False  # Another such sweep must follow.
     # Until it ends, no attempt starts and no further roster becomes active.
@@ -145,7 +145,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
     # Dropped under a standing approval, and still in the roster that some steward approved.
-    missing_sites: tuple[str, ...] = ()
+    missing_sites: Since8[tuple[str, ...]] = ()
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -219,7 +219,7 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
 
     sequence: int = 0  # Ascends in order of admission.
-    is_spilled: bool = False  # See `admission.open_requests`.
+    is_spilled: Since8[bool] = False  # See `admission.open_requests`.
     attempt: int = 0
     supersedes: list[int] = []  # See `drops.supersession`.
     is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
@@ -326,8 +326,10 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     catalogue_size: int = 0
     offer_version: int = 1  # Counts changes to sites, rosters and schemas.
     analysts: dict[str, Analyst] = {}
-    sign_on: SignOnSettings | None = None
-    analyst_sessions: dict[bytes, AnalystSession] = {}  # By the hash of a token, oldest first.
+    sign_on: Since8[SignOnSettings | None] = None
+    analyst_sessions: Since8[
+        dict[bytes, AnalystSession]
+    ] = {}  # By the hash of a token, oldest first.
     sites: dict[str, Site] = {}
     invitations: dict[str, Invitation] = {}  # By site.
     datasets: dict[str, Dataset] = {}
@@ -339,7 +341,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rules_version: int = 0
     protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0
-    first_spilled_sequence: int = 0  # 0 if no request is spilled.
+    first_spilled_sequence: Since8[int] = 0  # 0 if no request is spilled.
     unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.

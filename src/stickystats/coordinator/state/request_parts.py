@@ -1,11 +1,12 @@
 """The parts of a `Request`, by concern.
 
-Versions up to 0.6.0 stored their fields in the request itself, so each keeps its stored name.
+Versions up to 0.7.0 stored their fields in the request itself, so each keeps its stored name.
 """
 
 import msgspec
 from msgspec import field
 
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import EarlierPayer, Refusal
 
 
@@ -40,7 +41,9 @@ class Delivery(msgspec.Struct, forbid_unknown_fields=True):
     """Which outcome each requester gets, and under which idempotency keys."""
 
     key_groups: list[int] = []  # See `IdempotencyRecord`.
-    key_groups_by_analyst: dict[str, int] = {}  # Those of `key_groups` that a cancellation frees.
+    key_groups_by_analyst: Since8[
+        dict[str, int]
+    ] = {}  # Those of `key_groups` that a cancellation frees.
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `admission.refusals`.
     deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.fields import (
     MAX_BATCH_ATTEMPTS,
     MAX_SEALED_BYTES,
@@ -74,9 +75,9 @@ class Abort(Message, frozen=True, tag=3):
     keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
     floor: Number = 0
     # The decided ones that were open at a cold start: lost entries can have published them.
-    reopened_attempts: tuple[Number, ...] = ()
+    reopened_attempts: Since8[tuple[Number, ...]] = ()
     # By reopened attempt, in a call to one dropped site. It stores them if it charges the attempt.
-    payers: dict[Number, SignedPayers] = msgspec.field(default_factory=dict)
+    payers: Since8[dict[Number, SignedPayers]] = msgspec.field(default_factory=dict)
 
 
 CallBody = Prepare | Commit | Abort
@@ -136,4 +137,4 @@ class Reply(Message, frozen=True, tag=1):
     call_id: CallId
     answer: Answer
     leader_nonce: LeaderNonce = b""
-    transmission: Number = 1  # The earliest of the call that would have caused this reply.
+    transmission: Since8[Number] = 1  # The earliest of the call that would have caused this reply.

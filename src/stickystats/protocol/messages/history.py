@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.fields import (
     CallId,
     Decision,
@@ -44,8 +45,10 @@ class ChargedStatistics(Message, frozen=True):
     origin: ReleaseOrigin | None = None
     restricted_ids: RestrictedIds = ()
     roster_id: bytes = b""  # Set with `origin`.
-    payers: SignedPayers = msgspec.field(default_factory=dict)
-    decision: Decision | None = None  # Of an open release with `origin`, as in its `Commit`.
+    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
+    decision: Since8[Decision | None] = (
+        None  # Of an open release with `origin`, as in its `Commit`.
+    )
 
 
 class UsedNetwork(Message, frozen=True):
@@ -63,7 +66,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     query_id: Number
     section: Section
     cursor: Number
-    is_restoring: bool = False  # The site has stopped serving, because of a rollback.
+    is_restoring: Since8[bool] = False  # The site has stopped serving, because of a rollback.
 
 
 class HistoryPage(Message, frozen=True, tag=16):

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.fields import (
     Amount,
     CallId,
@@ -34,9 +35,9 @@ class Policy(Message, frozen=True):
     requires_purpose: bool = False
     pooled_max_colluding: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] | None = None
     pooled_roster_id: Digest | None = None  # The roster that `pooled_max_colluding` refers to.
-    max_dropped_sites: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] = 0
+    max_dropped_sites: Since8[Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)]] = 0
     # The latest roster that the steward approved manually, once `max_dropped_sites` has been set.
-    approved_roster_id: Digest | None = None
+    approved_roster_id: Since8[Digest | None] = None
 
 
 class SnapshotView(Message, frozen=True):
@@ -109,34 +110,6 @@ BlockReason = Literal[
 ]
 
 
-class RollbackReport(Message, frozen=True):
-    """What shows the coordinator that it was rolled back, and what it has lost."""
-
-    log_position: LogPosition | None = None  # The latest in the site's log.
-    rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
-    charged: dict[Name, Amount] = msgspec.field(default_factory=dict)  # By dataset.
-    last_attempt: Number = 0  # The highest that the site has seen. The coordinator skips it.
-    lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
-    is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
-    # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
-    commit_proofs: dict[Number, Decision] | None = None
-
-
-class StatusQuery(Message, frozen=True):
-    """What the site asks for in the next `Acknowledgement`."""
-
-    schema_range: SchemaRange | None = None
-    needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
-
-
-class SiteHealth(Message, frozen=True):
-    """For display only: a site decides each vote itself."""
-
-    package_version: Name = ""  # Of the site's leader.
-    drifted_datasets: tuple[Name, ...] = ()
-    blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)
-
-
 class Status(Message, frozen=True, tag=2):
     """Sent periodically by a site's leader to every coordinator replica."""
 
@@ -144,13 +117,24 @@ class Status(Message, frozen=True, tag=2):
     is_serving: bool
     offer_version: Number
     event: SiteEvent | None  # Present until it is acknowledged.
-    event_number: Number = 0  # The site's latest.
+    # By dataset. It shows a coordinator that was rolled back that its ledger is behind.
+    charged: dict[Name, Amount] = msgspec.field(default_factory=dict)
+    last_attempt: Number = 0  # The highest that the site has seen; such a coordinator skips it.
     is_routine: bool = False  # Nothing at the site waits for an acknowledgement.
     leader_nonce: LeaderNonce = b""
+    event_number: Number = 0  # The site's latest.
+    schema_range: SchemaRange | None = None
+    lost_revocation_ids: RevocationIds = ()  # Those that the site has and the coordinator omitted.
+    drifted_datasets: tuple[Name, ...] = ()  # For display only: a site decides each vote itself.
+    needs_sparse_floor: bool = False  # The site remembers many attempts above a dataset's floor.
+    rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
+    is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
+    log_position: LogPosition | None = None  # The latest in the site's log.
+    # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
+    commit_proofs: dict[Number, Decision] | None = None
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
-    query: StatusQuery = StatusQuery()
-    rollback: RollbackReport = RollbackReport()
-    health: SiteHealth = SiteHealth()
+    package_version: Name = ""  # Of the site's leader. For display only.
+    blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
 
 
 class SparseFloor(Message, frozen=True):
@@ -171,16 +155,16 @@ class Acknowledgement(Message, frozen=True, tag=2):
     floors: dict[Name, Number] = msgspec.field(default_factory=dict)  # As `Prepare.floor`.
     # When to send the next status. Statuses that arrive together cost one wake-up.
     status_delay_ms: Annotated[int, msgspec.Meta(ge=100, le=1100)] = 1000
-    schema_part: SchemaPart | None = None  # Answers `StatusQuery.schema_range`.
+    schema_part: SchemaPart | None = None  # Answers `Status.schema_range`.
     revocation_ids: RevocationIds = ()  # Sent with `offers`.
     rollback_id: CallId = b""  # It changes with each rollback of the coordinator.
-    sparse_floor: SparseFloor | None = None  # Answers `StatusQuery.needs_sparse_floor`.
+    sparse_floor: SparseFloor | None = None  # Answers `Status.needs_sparse_floor`.
     is_cold_start: bool = False  # The coordinator has yet to test some site's `log_position`.
-    site_rollback_id: CallId = b""  # The site's latest `RollbackReport.rollback_id`.
+    site_rollback_id: CallId = b""  # The site's latest `Status.rollback_id`.
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
     # Set until the site has reported after a cold start or a rollback, and has that `fence_id`.
     open_attempts: tuple[Number, ...] | None = None
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
-    leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.
+    leader_nonce: Since8[LeaderNonce] = b""  # Of the `Status` that it answers.

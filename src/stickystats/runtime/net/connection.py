@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple, cast
 
 import msgspec
 
+from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.net.congestion import select_bbr
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
@@ -55,7 +56,8 @@ class Hello(msgspec.Struct, forbid_unknown_fields=True):
     channel: str
     error: str | None = None
     min_version: int = 0
-    peer_names: frozenset[str] = frozenset()  # On the "replica" channel: the sender's whole group.
+    # The acceptor's whole group, on the "replica" channel. Only it knows the other's version.
+    peer_names: Since8[frozenset[str]] = frozenset()
 
 
 class Identity(NamedTuple):
@@ -181,11 +183,10 @@ class Connection(FrameReceiver):
         if not self.is_established:
             raise HandshakeError(self.close_reason)
 
-    def _send_hello(self, error: str | None = None) -> None:
-        hello = Hello(
-            MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION, self.peer_names
-        )
-        self.send(msgspec.msgpack.encode(hello))
+    def _send_hello(self, error: str | None = None, remote_version: int = 0) -> None:
+        names = self.peer_names if remote_version >= 8 else frozenset()
+        hello = Hello(MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION, names)
+        self.send(msgspec.msgpack.encode(omit_added_fields(hello)))
         self.flush()
 
     def _receive_hello(self, frame: bytes) -> None:
@@ -210,7 +211,7 @@ class Connection(FrameReceiver):
             self.close(str(error))
             return
         if not self._is_dialer:
-            self._send_hello()
+            self._send_hello(remote_version=hello.version)
         assert self._hello_timer is not None
         self._hello_timer.cancel()
         self._max_frame_bytes = _MAX_FRAME_BYTES.get(self.channel, MAX_GROUP_FRAME_BYTES)

@@ -379,6 +379,13 @@ class Transport:
         def authorize(connection: Connection) -> None:
             check_identity(connection.identity, *peer)
             self._check_revocation(connection)
+            # Otherwise, with only A of {A, B, C} grown to five, B and C could elect A. It would
+            # make D and E trusted, and {B, C} and {A, D, E} would be disjoint quorums.
+            if (names := connection.remote_peer_names) and names != self._config.peers.keys():
+                raise HandshakeError(
+                    f"{self._config.name} and {peer.replica} list different peers in node.toml; "
+                    "finish `cluster grow`, and restart the replica with the shorter list"
+                )
             self._attach_link(connection, closed.set)
 
         retry_s, failure_count = MIN_RETRY_S, 0
@@ -390,8 +397,6 @@ class Transport:
             max_retry_s = MAX_RETRY_S
             try:
                 connection = Connection(authorize, channel)
-                if channel == "replica":
-                    connection.peer_names = frozenset(self._config.peers)
                 await dial_connection(connection, address, context, proxy)
                 self._link_addresses[peer] = address
                 if channel == "peer" and not is_loopback(parse_address(address)[0]):
@@ -435,13 +440,7 @@ class Transport:
             connection.on_frame = partial(self._rpc_server.receive_request, connection)
             connection.on_close = partial(self._rpc_connections.discard, connection)
         elif connection.channel == "replica" and is_replica and name < config.name:
-            # Otherwise, with only A of {A, B, C} grown to five, B and C could elect A. It would
-            # make D and E trusted, and {B, C} and {A, D, E} would be disjoint quorums.
-            if connection.remote_peer_names != config.peers.keys():
-                raise HandshakeError(
-                    f"{name} and {config.name} list different peers in node.toml; "
-                    "finish `cluster grow`, and restart the replica with the shorter list"
-                )
+            connection.peer_names = frozenset(config.peers)
             self._attach_link(connection)
         else:
             raise HandshakeError(f"{group}/{name} may not open channel {connection.channel!r}")

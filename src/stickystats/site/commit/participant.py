@@ -14,6 +14,7 @@ import msgspec
 from stickystats.consensus.interface import Group, Peer
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.protocol import messages
+from stickystats.protocol.added_fields import omit_added_fields, reset_added_fields
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import decode_query
@@ -37,6 +38,10 @@ from stickystats.site.commit.votes.planning import PreparePlanner
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.spending import MILLISECONDS_PER_HOUR
+from stickystats.site.state.steward.command_versions import (
+    check_coordinator_version,
+    convert_command,
+)
 from stickystats.versions import get_rules_version
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
@@ -86,9 +91,10 @@ class Participant:
         self._now_ms = self._hour_start_ms = 0.0
         self._proposed_rules_version = 0  # In this term of leadership.
         self._coordinators: dict[Peer, None] = {}
+        self._coordinator_version = 0  # Its protocol version; 0 until an acknowledgement.
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._open_queries: dict[int, _OpenQuery] = {}  # By query id.
-        self._history_queries: list[bytes] = []
+        self._history_queries: list[messages.HistoryQuery] = []
         self._history_pages: dict[int, messages.HistoryPage] = {}  # They wait for their schemas.
         self._recovery_answers: list[tuple[Peer, bytes]] = []
         self._ticket_count = 0
@@ -184,16 +190,15 @@ class Participant:
                 self._hour_start_ms = self._now_ms
                 self._propose(commands.RecordHour(self._get_time_ms()))
         output = self._forwarder.take_output(self._now_ms)
-        output += [(peer, query) for query in self._history_queries for peer in self._coordinators]
-        self._history_queries.clear()
+        if self._history_queries:
+            output += [(peer, it) for it in self._take_queries() for peer in self._coordinators]
         output += self._recovery_answers
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             blocked_datasets = self.find_blocked_datasets()
-            status = encode(
-                self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
-            )
-            output += [(peer, status) for peer in self._coordinators]
+            status = self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
+            payload = encode(reset_added_fields(status, self._coordinator_version))
+            output += [(peer, payload) for peer in self._coordinators]
         return output
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -203,6 +208,8 @@ class Participant:
             return messages.log_decode_error(peer.replica, payload, error)
         if isinstance(message, messages.Call):
             return self._forwarder.receive_call(peer, message, self._now_ms)
+        if isinstance(message, messages.Acknowledgement):
+            self._coordinator_version = message.protocol_version
         is_initialized = bool(self.machine.state.key_check_value)
         if self.reporter is None or self._responder is None or not is_initialized:
             return
@@ -256,6 +263,11 @@ class Participant:
         """
         if self.reporter is None:
             return callback(LeadershipLost())
+        try:
+            command = convert_command(command, self._group.protocol_version)
+            check_coordinator_version(command, self._coordinator_version)
+        except ValueError as error:
+            return callback(error)
         self._ticket_count += 1
         ticket = (self._group.term, self._ticket_count)
         self._steward_callbacks[ticket] = callback
@@ -271,8 +283,7 @@ class Participant:
         rollback_id = self.machine.state.coordinator_rollback_id
         self._open_queries[query.query_id] = _OpenQuery(callback, rollback_id)
         is_restoring = self.machine.state.missing_position is not None
-        query = msgspec.structs.replace(query, is_restoring=is_restoring)
-        self._history_queries.append(encode(query))
+        self._history_queries.append(msgspec.structs.replace(query, is_restoring=is_restoring))
         return lambda: self._open_queries.pop(query.query_id, None)
 
     def is_job_needed(self, job: DrawJob) -> bool:
@@ -291,7 +302,7 @@ class Participant:
         return Responder(
             self.machine,
             self._sealer,
-            ReplySender(self._forwarder, leader_nonce),
+            ReplySender(self._forwarder, leader_nonce, lambda: self._coordinator_version),
             self._planner,
             Delegator(self._group, leader_nonce),
             self._propose,
@@ -311,6 +322,16 @@ class Participant:
         if self.check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
+
+    def _take_queries(self) -> list[bytes]:
+        """One with `is_restoring` waits until the coordinator's protocol version is known."""
+        queries, self._history_queries, payloads = self._history_queries, [], []
+        for query in queries:
+            if self._coordinator_version or not query.is_restoring:
+                payloads.append(encode(reset_added_fields(query, self._coordinator_version)))
+            elif query.query_id in self._open_queries:
+                self._history_queries.append(query)
+        return payloads
 
     def _deliver_history_pages(self, reporter: Reporter) -> None:
         pages, self._history_pages = self._history_pages, {}
@@ -336,7 +357,9 @@ class Participant:
         reader = HistoryReader(self.machine, self._group.records, self._sealer, self._responder)
         body = reader.answer_query(query)
         position = self.machine.audit.get_position()
-        answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
+        answer = messages.RecoveryAnswer(
+            position, message.query_id, encode(omit_added_fields(body))
+        )
         self._recovery_answers.append((peer, encode(answer)))
 
     def _save_revocations(self, revocation_ids: tuple[bytes, ...]) -> None:
@@ -384,9 +407,10 @@ class Participant:
 
     def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
         state, rollback_id = self.machine.state, message.rollback_id
-        # An answer to an earlier leader can predate the rollbacks of both sides.
+        # An answer to an earlier leader can predate the rollbacks of both sides. Protocol version 7
+        # names no leader.
         is_fresh = isinstance(message, messages.HistoryPage) or (
-            self.reporter is not None and message.leader_nonce == self.reporter.leader_nonce
+            self.reporter is not None and message.leader_nonce in (self.reporter.leader_nonce, b"")
         )
         is_final = isinstance(message, messages.Acknowledgement) and not message.is_cold_start
         is_final &= is_fresh

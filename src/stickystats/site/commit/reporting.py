@@ -12,10 +12,7 @@ from stickystats.protocol.messages import (
     BlockReason,
     DatasetOffer,
     Decision,
-    RollbackReport,
-    SiteHealth,
     Status,
-    StatusQuery,
 )
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
@@ -87,28 +84,22 @@ class Reporter:
             machine.is_serving,
             self._offer_version,
             event,
-            state.event_number,
+            charged,
+            last_attempt,
             is_routine,
             self.leader_nonce,
-            self._group.protocol_version,
-            StatusQuery(
-                self.schema_fetcher.get_next_range(),
-                any(map(needs_sparse_floor, state.datasets.values())),
-            ),
-            RollbackReport(
-                state.log_position,
-                state.coordinator_rollback_id,
-                charged,
-                last_attempt,
-                self._lost_revocation_ids,
-                is_checked,
-                self._find_commit_proofs(machine),
-            ),
-            SiteHealth(
-                PACKAGE_VERSION,
-                tuple(name for name, item in state.datasets.items() if item.drifted_hosts),
-                dict(blocked_datasets),
-            ),
+            state.event_number,
+            schema_range=self.schema_fetcher.get_next_range(),
+            lost_revocation_ids=self._lost_revocation_ids,
+            drifted_datasets=tuple(name for name, it in state.datasets.items() if it.drifted_hosts),
+            needs_sparse_floor=any(map(needs_sparse_floor, state.datasets.values())),
+            rollback_id=state.coordinator_rollback_id,
+            is_position_checked=is_checked,
+            log_position=state.log_position,
+            commit_proofs=self._find_commit_proofs(machine),
+            protocol_version=self._group.protocol_version,
+            package_version=PACKAGE_VERSION,
+            blocked_datasets=dict(blocked_datasets),
         )
 
     def receive(

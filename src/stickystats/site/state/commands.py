@@ -6,6 +6,7 @@ import msgspec
 import zstandard
 
 from stickystats.privacy.amounts import Unit
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     DatasetView,
     Decision,
@@ -44,7 +45,7 @@ class PinRoster(DatasetCommand, frozen=True, tag=2):
     is_restored: bool = False  # Only the coordinator claims that the steward approved it.
 
 
-class PinTransitionalRoster(PinRoster, frozen=True, tag=84):
+class PinTransitionalRoster(PinRoster, frozen=True, tag=131):
     """The roster only finishes the releases in progress, so no setting may come to refer to it."""
 
 
@@ -106,8 +107,9 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     origin: ReleaseOrigin | None = None
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
     roster_id: bytes = b""
-    payers: SignedPayers = msgspec.field(default_factory=dict)
-    decision: Decision | None = None  # Of an attempt in doubt. It proves the site's later commit.
+    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
+    # Of an attempt in doubt. It proves the site's later commit.
+    decision: Since8[Decision | None] = None
 
     @property
     def definitions(self) -> tuple[bytes, ...]:
@@ -156,10 +158,10 @@ class Resume(Message, frozen=True, tag=9):
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
     # These keep their votes, and other closed attempts are refunded. With `None`, all keep them.
     superseded_attempts: tuple[int, ...] | None = None
-    rollback_id: bytes | None = None  # The coordinator's, when `open_attempts` were read.
+    rollback_id: Since8[bytes | None] = None  # The coordinator's, when `open_attempts` were read.
     # Like `expected_charged`, for the approvals.
-    expected_roster_ids: tuple[bytes, ...] = ()
-    expected_schema_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    expected_roster_ids: Since8[tuple[bytes, ...]] = ()
+    expected_schema_counts: Since8[dict[str, int]] = msgspec.field(default_factory=dict)
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
@@ -177,7 +179,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
-    max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
+    max_dropped_sites: Since8[int | None] = None  # `confirmed_roster_id` applies to it too.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -281,8 +283,8 @@ class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     floor: int = 0
     payer: str = ""  # Only in logs of version 0.6.0.
     is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
-    is_reopened: bool = False  # See `Abort.reopened_attempts`.
-    payers: SignedPayers = msgspec.field(default_factory=dict)
+    is_reopened: Since8[bool] = False  # See `Abort.reopened_attempts`.
+    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt
@@ -349,7 +351,7 @@ class RecordHour(Entry, frozen=True, tag=51):
     """The leader has measured another hour on its monotonic clock."""
 
 
-class PinOfferedRoster(Entry, frozen=True, tag=83):
+class PinOfferedRoster(Entry, frozen=True, tag=130):
     """It has no effect unless the standing approval covers `roster`."""
 
     roster: Roster

@@ -84,7 +84,7 @@ class Ledger(DrawLedger):
         """Check everything but drift, against the state as it is now."""
         if entry.roster_id not in dataset.roster_versions:
             # It was pinned when `entry` was created. The text is part of the audit hash.
-            is_legacy = self._state.rules_version < 2
+            is_legacy = self._state.rules_version < 3
             return UNPINNED_ROSTER_REFUSAL if is_legacy else REPLACED_ROSTER_REFUSAL
         if dataset.snapshots[entry.snapshot].is_retired:
             return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
@@ -134,7 +134,7 @@ class Ledger(DrawLedger):
                 entry.restricted_ids,
             )
         )
-        if self._state.rules_version >= 2:
+        if self._state.rules_version >= 3:
             attempt.vote_sequence = self._state.sequence
         for number in entry.supersedes:
             if number < entry.attempt:

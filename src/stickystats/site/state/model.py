@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     DatasetView,
     LogPosition,
@@ -38,7 +39,8 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     # A restore bound it to this schema, which the steward has not approved again.
     # Until that approval, `schema_version` is 0.
     missing_schema_digest: bytes = b""
-    missing_inputs: tuple[str, ...] = ()  # Each "table" or "table.column" that its export lacks.
+    # Each "table" or "table.column" that its export lacks.
+    missing_inputs: tuple[str, ...] = msgspec.field(default=(), name="missing_tables")
 
 
 class Attempt(msgspec.Struct, forbid_unknown_fields=True):
@@ -55,7 +57,7 @@ class Attempt(msgspec.Struct, forbid_unknown_fields=True):
     is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
     commit_sequence: int = 0  # Of the audit event with its `Decision`, if it has one.
-    vote_sequence: int = 0  # Of the audit event with its vote. Versions up to 0.6.0 stored none.
+    vote_sequence: Since8[int] = 0  # Of the audit event with its vote. 0 before `rules_version` 3.
 
 
 class SpendingTime(NamedTuple):
@@ -114,7 +116,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
     in_doubt_releases: dict[int, bytes] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
-    in_doubt_payers: dict[int, SignedPayers] = {}  # For `in_doubt_draws`.
+    in_doubt_payers: Since8[dict[int, SignedPayers]] = {}  # For `in_doubt_draws`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -251,9 +253,11 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
-    cold_start_sequence: int = 0  # Old disks can have lost the commit of any vote up to this one.
+    cold_start_sequence: Since8[int] = (
+        0  # Old disks can have lost the commit of any vote up to this one.
+    )
     # Those that were open at an epoch while the site was stopped, for a `Resume` from before it.
-    epoch_attempts: tuple[int, ...] | None = None
+    epoch_attempts: Since8[tuple[int, ...] | None] = None
 
     def is_fenced(
         self, position: LogPosition | None, replaced_position: LogPosition | None = None

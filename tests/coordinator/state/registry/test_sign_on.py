@@ -36,7 +36,7 @@ def coordinator():
     return coordinator
 
 
-@pytest.mark.parametrize(("rules_version", "is_accepted"), [(0, True), (1, True), (2, False)])
+@pytest.mark.parametrize(("rules_version", "is_accepted"), [(0, True), (2, True), (3, False)])
 def test_second_spelling_is_accepted_only_in_old_logs(rules_version, is_accepted):
     log = CoordinatorLog(rules_version)
     log.create_analyst("ada")

@@ -11,7 +11,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import NamedTuple
 
 from stickystats.coordinator.commit.assembly.slices import ROUND_RETENTION_MS
 from stickystats.coordinator.commit.attempts import Attempt
@@ -28,21 +27,23 @@ ORDER_TIMEOUT_MS = 5000.0
 ORDER_BYTES_PER_MS = 4000  # Of sealed replies. It extends the timeout of a large order.
 
 
-class OrderedRelease(NamedTuple):
+class OrderedRelease(Message, frozen=True):
     release_id: bytes
+    # From protocol version 8 on, these are empty in an `Order`, as a follower has them.
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
 
 
 class Order(Message, frozen=True, tag=1):
     call_id: bytes
-    # In the order of the commit call. A follower has their definitions in its own state.
-    release_ids: tuple[bytes, ...]
+    releases: list[OrderedRelease]  # In the order of the commit call.
     collectors: tuple[str, ...]
-    assignments: dict[
-        str, tuple[int, int]
-    ]  # By assembler, a start and stop index in `release_ids`.
+    assignments: dict[str, tuple[int, int]]  # By assembler, a start and stop index in `releases`.
     is_due: bool  # Every site has answered the leader. Only the assemblers get this second order.
+
+    @property
+    def release_ids(self) -> tuple[bytes, ...]:
+        return tuple([release.release_id for release in self.releases])
 
 
 def create_assembly_job(archive: Archive, release: OrderedRelease | Request) -> AssemblyJob:
@@ -68,13 +69,18 @@ def create_batch_job(
     return BatchJob(order.call_id, jobs, replies, combined_shares, order.release_ids)
 
 
-def _create_order(commit_round: Round) -> Order:
-    ids = tuple([attempt.request.release_id for attempt in commit_round.attempts])
-    names, parts = commit_round.followers, list_parts(len(commit_round.links), len(ids))
+def _create_order(commit_round: Round, protocol_version: int) -> Order:
+    releases = [
+        OrderedRelease(request.release_id, b"", ())
+        if protocol_version >= 8
+        else OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
+        for request in (attempt.request for attempt in commit_round.attempts)
+    ]
+    names, parts = commit_round.followers, list_parts(len(commit_round.links), len(releases))
     count = min(len(names), len(parts))
     starts = [parts[index * len(parts) // count].start for index in range(count)]
-    assignments = dict(zip(names[:count], pairwise([*starts, len(ids)]), strict=True))
-    return Order(commit_round.call_id, ids, names, assignments, not commit_round.unanswered)
+    assignments = dict(zip(names[:count], pairwise([*starts, len(releases)]), strict=True))
+    return Order(commit_round.call_id, releases, names, assignments, not commit_round.unanswered)
 
 
 @dataclass(slots=True)
@@ -119,7 +125,7 @@ class Assemblies:
 
     def start_collection(self, commit_round: Round) -> None:
         if commit_round.followers:
-            order = _create_order(commit_round)
+            order = _create_order(commit_round, self._followers.protocol_version)
             for name in order.collectors:
                 self._followers.send_message(name, order)
 
@@ -127,7 +133,11 @@ class Assemblies:
         self, commit_round: Round, positions: dict[str, Position], now_ms: float
     ) -> None:
         """Every site has answered."""
-        order, links, deadline_ms = _create_order(commit_round), commit_round.links, math.inf
+        order, links, deadline_ms = (
+            _create_order(commit_round, self._followers.protocol_version),
+            commit_round.links,
+            math.inf,
+        )
         if order.collectors:
             size_bytes = len(links) * commit_round.reply_bytes
             deadline_ms = now_ms + ORDER_TIMEOUT_MS + size_bytes / ORDER_BYTES_PER_MS

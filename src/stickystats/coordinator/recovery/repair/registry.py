@@ -56,7 +56,7 @@ def record_networks(machine: CoordinatorMachine, command: commands.RecordNetwork
         if roster := find_recordable_roster(machine, used):
             roster_id = machine.archive.put_roster(roster)
             machine.registry.create_network(used.dataset, roster_id, used.snapshots)
-            if machine.state.rules_version >= 2:  # A rollback can lose a drop and the return.
+            if machine.state.rules_version >= 3:  # A rollback can lose a drop and the return.
                 active_id = machine.state.datasets[used.dataset].roster_id
                 index_rosters(machine.archive, active_id, roster_id)
 

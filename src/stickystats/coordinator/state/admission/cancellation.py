@@ -84,10 +84,13 @@ class Cancellations:
             analysts &= {analyst}
         if not self._cancel_requesters(request, analysts):
             raise Refused("unavailable", DEFERRED_DETAIL)
-        self._release_keys(request, [analyst])  # Also after a personal refusal.
+        if self._state.rules_version >= 3:
+            self._release_keys(request, [analyst])  # Also after a personal refusal.
 
     def assign_key_group(self, request: Request, analyst: str) -> int:
         """Return the group for a key of `analyst`, which that analyst's cancellation releases."""
+        if self._state.rules_version < 3:
+            return self._assign_shared_key_group(request)
         if all(item.analyst != analyst for item in request.active_requesters):
             analyst = ""  # The repeats that are not recorded share one group, to bound the count.
         if analyst not in request.delivery.key_groups_by_analyst:
@@ -138,6 +141,16 @@ class Cancellations:
         for key_group, name in self._archive.list_aborted_key_groups(release_id):
             if is_administrator or name == analyst:
                 self._archive.release_key_group(key_group)
+
+    def _assign_shared_key_group(self, request: Request) -> int:
+        """Version 0.7.0 had one group per request."""
+        delivery = request.delivery
+        if not delivery.key_groups:
+            is_released = request.requesters[0].is_cancelled
+            delivery.key_groups = [
+                self._queue.allocate_sequence() if is_released else request.sequence
+            ]
+        return delivery.key_groups[0]
 
     def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
         """Return False if the cancellation is deferred."""

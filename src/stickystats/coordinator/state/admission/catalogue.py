@@ -86,7 +86,7 @@ class Catalogue:
             request.restrictions,
         )
         self._archive.put_catalogue_entry(number, entry)
-        if self._state.rules_version >= 2:
+        if self._state.rules_version >= 3:
             self._archive.extend_catalogue_digest(number, release_id)
         if release_id and request.form.source:
             self._archive.put_source(number, request.form.source)
@@ -99,7 +99,7 @@ class Catalogue:
 
     def record_payers(self, decision: Decision) -> None:
         """Record whose quota has paid for the last catalogue entry, for a site's restore."""
-        if self._state.rules_version >= 2:
+        if self._state.rules_version >= 3:
             self._archive.put_payers(self._state.catalogue_size - 1, decision)
 
     def record_own_context(self, request: Request) -> None:

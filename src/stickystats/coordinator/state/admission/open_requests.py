@@ -26,7 +26,7 @@ class Capacity(NamedTuple):
 
 
 SHARED_CAPACITY = Capacity(131_072, 2**30)  # 26 hours at 5,000 requests an hour.
-LEGACY_SHARED_CAPACITY = Capacity(6144, 64 * 2**20)  # Under `rules_version` 0 and 1.
+LEGACY_SHARED_CAPACITY = Capacity(6144, 64 * 2**20)  # Under `rules_version` 0 to 2.
 RESIDENT_CAPACITY = Capacity(6144, 64 * 2**20)  # Per dataset.
 # In addition, divided equally among all analysts, because a pending release cannot be evicted for
 # one who comes later. A request within that share is never spilled.
@@ -120,7 +120,7 @@ class OpenRequests:
         if self._has_resident_space(name) and not self._spilled_sequences[name]:
             return False
         own_bytes = self._bytes_by_analyst[analyst] + request.body_size_bytes
-        return self._state.rules_version >= 2 and (
+        return self._state.rules_version >= 3 and (
             self.payer_counts[analyst] >= self._get_reserved_count()
             or own_bytes > RESERVED_BYTES // len(self._state.analysts)
         )
@@ -236,7 +236,7 @@ class OpenRequests:
         return request
 
     def _get_shared_capacity(self) -> Capacity:
-        return SHARED_CAPACITY if self._state.rules_version >= 2 else LEGACY_SHARED_CAPACITY
+        return SHARED_CAPACITY if self._state.rules_version >= 3 else LEGACY_SHARED_CAPACITY
 
     def _get_reserved_count(self) -> int:
         return max(1, RESERVED_REQUESTS // len(self._state.analysts))

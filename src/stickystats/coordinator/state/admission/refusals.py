@@ -39,7 +39,7 @@ def refuse_request(
     if not request.is_legacy:
         refusal = add_earlier_release(state, archive, request, refusal)
     names: list[str] = []
-    if state.rules_version >= 2 and not request.is_legacy:
+    if state.rules_version >= 3 and not request.is_legacy:
         names += archive.list_refused_requesters(request.release_id)
         names += [
             *request.delivery.personal_refusals,

@@ -30,7 +30,7 @@ def index_release(
     if is_latest and (state.rules_version or read_mechanism(request.definitions[0])):
         key = _get_request_key(request.dataset, request.definitions)
         archive.put_latest_release(key, request.release_id, request.network_snapshot_id)
-    if state.rules_version >= 2:
+    if state.rules_version >= 3:
         index_answer(archive, request.release_id, request.network_snapshot_id, request.definitions)
 
 
@@ -42,7 +42,7 @@ def index_legacy_releases(state: CoordinatorState, archive: Archive) -> None:
         key = _get_request_key(entry.dataset, entry.definitions)
         if entry.release_id is not None and archive.get_latest_release(key) is None:
             archive.put_latest_release(key, entry.release_id, entry.network_snapshot_id)
-        if entry.release_id is not None and state.rules_version >= 2:
+        if entry.release_id is not None and state.rules_version >= 3:
             index_answer(archive, entry.release_id, entry.network_snapshot_id, entry.definitions)
 
 

@@ -43,7 +43,6 @@ def _charge_deferred_quotas(state: CoordinatorState, admission: Admission) -> No
 
 
 def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
-    state.unindexed_entry_count = state.catalogue_size  # For `question_index`.
     state.unrecovered_charges, state.min_unrecovered_charges = {}, {}
     _charge_deferred_quotas(state, admission)
     for request in list(state.requests.values()):

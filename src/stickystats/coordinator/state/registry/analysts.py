@@ -39,7 +39,7 @@ class Analysts:
             for name, analyst in state.analysts.items()
             if analyst.token_hash is not None
         }
-        # Versions up to 0.6.0 could register several names with one key.
+        # Versions up to 0.7.0 could register several names with one key.
         self._names_by_key = {get_name_key(name): name for name in state.analysts}
 
     def find_equivalent_name(self, name: str) -> str | None:
@@ -72,8 +72,8 @@ class Analysts:
 
     def _check_session(self, session_hash: bytes, time_ms: int) -> str:
         if (session := self._state.analyst_sessions.get(session_hash)) is None:
-            detail = "the bearer token is unknown or revoked, or its session has ended"
-            raise Refused("unauthenticated", detail)
+            suffix = ", or its session has ended" if self._state.rules_version >= 3 else ""
+            raise Refused("unauthenticated", f"the bearer token is unknown or revoked{suffix}")
         if time_ms >= session.expires_ms:
             expiry = format_time(session.expires_ms)
             raise Refused("unauthenticated", f"the session expired at {expiry}")
@@ -90,14 +90,14 @@ class Analysts:
     def create_analyst(self, command: commands.CreateAnalyst) -> None:
         if not ANALYST_NAME_PATTERN.fullmatch(command.name):
             raise ValueError("an analyst's name has 1 to 100 characters, and no control character")
-        if command.name in (".", "..") and self._state.rules_version >= 2:
+        if command.name in (".", "..") and self._state.rules_version >= 3:
             raise ValueError(f"{command.name!r} is not a valid name")  # No URL path can hold it.
         if (existing := self._state.analysts.get(command.name)) is not None:
             if existing.token_hash == command.token_hash:
                 return
             raise ValueError(f"analyst {command.name!r} already exists")
         equivalent_name = self.find_equivalent_name(command.name)
-        if equivalent_name is not None and self._state.rules_version >= 2:
+        if equivalent_name is not None and self._state.rules_version >= 3:
             raise ValueError(
                 f"analyst {equivalent_name!r} already exists, and {command.name!r} is another "
                 "spelling of that name"

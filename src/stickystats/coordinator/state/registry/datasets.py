@@ -231,7 +231,7 @@ class Registry:
         roster_id = proposed_ids[0] if is_activated else dataset.roster_id
         dataset.missing_sites = self._find_missing_sites(name, roster_id)
         if is_activated:
-            if self._state.rules_version >= 2:
+            if self._state.rules_version >= 3:
                 index_rosters(self._archive, dataset.roster_id, roster_id)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1

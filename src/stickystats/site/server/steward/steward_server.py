@@ -6,6 +6,7 @@ from functools import partial
 from itertools import islice
 
 from stickystats.privacy.amounts import format_amount
+from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
@@ -60,7 +61,7 @@ class StewardServer:
         rosters = map(machine.get_roster, dataset.roster_versions)
         day = int(time.time() * 1000) // MILLISECONDS_PER_DAY
         recent_spending, recent_day_count = get_recent_spending(dataset, day)
-        return DatasetStatus(
+        status = DatasetStatus(
             dataset.get_budget(),
             dataset.schemas,
             dataset.snapshots,
@@ -76,6 +77,7 @@ class StewardServer:
             recent_day_count,
             day,
         )
+        return reset_added_fields(status, self._replica.protocol_version)
 
     async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:
         await self._replica.read_machine()

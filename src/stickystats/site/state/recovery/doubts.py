@@ -150,7 +150,7 @@ class Doubts:
             self._add_doubt(number, attempt)
 
     def record_cold_start(self) -> None:
-        if self._state.rules_version >= 2:
+        if self._state.rules_version >= 3:
             self._state.cold_start_sequence = self._state.sequence
 
     def start_epoch(self, open_attempts: tuple[int, ...] | None) -> None:
@@ -158,13 +158,15 @@ class Doubts:
 
         A floor would do the same, but its charges could follow the site's repair.
         """
-        if self._state.missing_position is not None:
+        has_rules_3 = self._state.rules_version >= 3
+        if has_rules_3 and self._state.missing_position is not None:
             self._state.epoch_attempts = open_attempts
         for name, dataset in self._state.datasets.items():
             for number in list(dataset.in_doubt_releases):  # It may have published them.
                 self.restore_closed_release(dataset, number)
             if open_attempts is not None:
-                for number in sorted(dataset.in_doubt_draws.keys() - open_attempts):
+                closed_numbers = dataset.in_doubt_draws.keys() - open_attempts
+                for number in sorted(closed_numbers) if has_rules_3 else ():
                     self.resolve_doubt(name, number, "closed_without_call")
                 for number in sorted(dataset.attempts.keys() - open_attempts):
                     self._ledger.abort_attempt(name, number, "closed by the coordinator")

@@ -85,7 +85,7 @@ class Restoration:
         state = self._state
         state.is_restore_unchecked, state.restore_term = True, max(state.restore_term, entry.term)
         # A quorum override has no `RecordColdStart`, and needs a final answer too.
-        state.is_cold_start_unchecked |= state.rules_version >= 2
+        state.is_cold_start_unchecked |= state.rules_version >= 3
         self._ledger.doubts.record_cold_start()
         for dataset in state.datasets.values():
             _expect_repairs(dataset)

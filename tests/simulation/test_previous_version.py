@@ -1,0 +1,71 @@
+"""Groups with protocol version 7, which can have replicas of 0.7.0, get nothing newer."""
+
+from collections import Counter
+
+import pytest
+
+from stickystats.consensus.replica import Replica
+from stickystats.coordinator.commit import coordinator
+from stickystats.coordinator.state import commands as coordinator_commands
+from stickystats.protocol import messages
+from stickystats.protocol.added_fields import has_added_content
+from stickystats.protocol.state_format import LAST_LEGACY_STATE_FORMAT
+from stickystats.site.state import commands as site_commands
+from tests.simulation import hosts, upgrades
+from tests.simulation.profile import PRESETS
+from tests.simulation.scheduler import require
+from tests.simulation.test_simulation import run_passing_seeds
+
+
+@pytest.fixture
+def checked_counts(monkeypatch):
+    """Check every input of a replica that supports only version 7, and count them by type."""
+    counts, initialize = Counter(), Replica.__init__
+
+    def check_value(value):
+        require(not has_added_content(value), f"version 0.7.0 cannot decode {value!r:.300}")
+        counts[type(value).__name__] += 1
+        if isinstance(value, messages.Call):
+            check_value(messages.decode_body(value.body))
+
+    def add_checks(application):
+        apply, receive, serialize = application.apply, application.receive, application.serialize
+        is_coordinator = isinstance(application, coordinator.Coordinator)
+        commands = coordinator_commands if is_coordinator else site_commands
+        decode_message = (
+            messages.decode_site_message if is_coordinator else messages.decode_coordinator_message
+        )
+
+        def apply_checked(command):
+            check_value(commands.decode_entry(command))
+            apply(command)
+            check_value(application.machine.state)
+            require(serialize()[0] == LAST_LEGACY_STATE_FORMAT, "the state has a new format")
+
+        def receive_checked(peer, payload):
+            check_value(decode_message(payload))
+            receive(peer, payload)
+
+        application.apply, application.receive = apply_checked, receive_checked
+
+    def initialize_with_checks(self, *arguments, settings, **options):
+        initialize(self, *arguments, settings=settings, **options)
+        if settings.max_protocol_version == 7:
+            add_checks(self.application)
+
+    monkeypatch.setattr(Replica, "__init__", initialize_with_checks)
+    monkeypatch.setattr(hosts, "MAX_PROTOCOL_VERSION", 7)
+    monkeypatch.setattr(upgrades, "NEXT_VERSION", 8)
+    return counts
+
+
+@pytest.mark.parametrize("preset", ["swarm", "drops", "cancellations"])
+def test_upgrade_from_version_7_keeps_every_promise(monkeypatch, checked_counts, preset):
+    monkeypatch.setitem(PRESETS, preset, PRESETS[preset] | {"upgrades_replicas": True})
+    assert run_passing_seeds(range(10), preset)["replica upgraded"]
+    assert {"Acknowledgement", "Reply", "Abort", "SiteState"} <= checked_counts.keys()
+
+
+def test_restore_under_version_7_keeps_every_promise(checked_counts):
+    run_passing_seeds(range(10), "doubts")
+    assert {"HistoryQuery", "HistoryPage"} <= checked_counts.keys()
