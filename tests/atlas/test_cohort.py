@@ -118,7 +118,7 @@ def test_import_of_a_saved_file_is_readable():
         "set0_test_set_0": {
             "descendants": ["10"],
             "exclude": {"codes": ["12"]},
-            "allow_unknown": True,
+            "allow_unknown": "some",
         },
         "set1_test_set_1": {
             "codes": ["20"],

@@ -41,6 +41,10 @@ def test_result_has_names_and_the_counts_of_expanded_sets(tmp_path):
             release_histogram("M01AX")
         release = release_histogram("M01AH")
         shown = run_command("show", release.id, "--config", network.directory / "client.toml")
+        code_sets = {"typo": {"codes": ["M01AX99"], "allow_unknown": True}}
+        count = client.count("clinical", where="exists(drugs[typo])", rho="1", code_sets=code_sets)
+    assert count.warnings[0] == "code set 'typo': the vocabulary lacks 'M01AX99'"
+    assert release.warnings == []
     (result,) = release.statistics
     assert [(cell.estimate,) for cell in result.pooled[:2]] == expected
     for text in (shown.stdout, result.to_table().to_html(), str(result.get_totals(by="drug"))):

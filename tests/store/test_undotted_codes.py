@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from stickystats.query.request import ReleaseRequest, canonicalize_request
 from stickystats.store.options import LoadOptions
 from stickystats.store.scan.snapshot import open_store
 from stickystats.store.scan.undotted_codes import sample_threshold
@@ -63,3 +64,23 @@ def test_threshold_is_repeatable_and_has_a_noise_scale_of_10_rows():
 
 def test_store_of_a_later_version_is_not_checked(tmp_path):
     assert not count_refusals(tmp_path, ["E1165"] * 300, "'E11.65'", is_current=True)
+
+
+@pytest.mark.parametrize(
+    ("code_set", "expected"),
+    [
+        ({"codes": ["E11.9"]}, True),
+        ({"codes": ["E11*"], "exclude": {"codes": ["E11.9"]}}, True),
+        ({"codes": ["E11*"]}, False),
+    ],
+)
+def test_codes_in_a_defined_value_are_checked(tmp_path, code_set, expected):
+    count_refusals(tmp_path, ["E119"] * 300, "'I10'")
+    request = ReleaseRequest(
+        dataset=SCHEMA.dataset,
+        code_sets={"listed": code_set},
+        define={"flag": "has_code(x, listed)"},
+        statistics=[{"kind": "histogram", "by": [{"column": "flag"}], "rho": "1"}],
+    )
+    statistics = canonicalize_request(request, SCHEMA)
+    assert open_store(tmp_path / "store").misses_undotted_codes(statistics, bytes(32)) == expected

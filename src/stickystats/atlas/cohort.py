@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Mapping
 from functools import partial
+from itertools import chain
 from typing import Any
 
 from stickystats.atlas import model
@@ -88,6 +89,9 @@ def _select_primary(
 ) -> str:
     define_criterion = partial(translator.define_criterion, reads_end=reads_end)
     names = translate_items("CriteriaList", define_criterion, primary.criteria_list)
+    if all(entry_sets := list(map(translator.list_selecting_sets, primary.criteria_list))):
+        for name in chain.from_iterable(entry_sets):  # Without a known one, the cohort is empty.
+            translator.sets.code_sets[name]["allow_unknown"] = "some"
     limit, window = primary.primary_criteria_limit, primary.observation_window
     if limit.type != "All" and len(set(map(_has_user_defined_start, primary.criteria_list))) > 1:
         raise InvalidRequest(

@@ -5,7 +5,12 @@ from functools import partial
 from typing import Any, TypeVar
 
 from stickystats.atlas import model
-from stickystats.atlas.attributes import ConceptListTest, exclude_concepts, format_date
+from stickystats.atlas.attributes import (
+    ConceptListTest,
+    ConceptSetTest,
+    exclude_concepts,
+    format_date,
+)
 from stickystats.atlas.code_sets import CodeSetCollector
 from stickystats.atlas.domains import DEMOGRAPHIC_ATTRIBUTES, DOMAINS, Attributes, Domain
 from stickystats.atlas.omop import CDM_TABLES
@@ -46,6 +51,15 @@ class CriteriaTranslator:
         text = call_at(next(iter(criterion)), translate, criterion)
         name = self._criterion_names.setdefault(text, f"criterion{len(self._criterion_names) + 1}")
         return self.add_definition(name, text)
+
+    def list_selecting_sets(self, criterion: model.Criterion) -> list[str]:
+        """Return the names of the concept sets that select the events of a defined criterion."""
+        (fields,) = criterion.values()
+        return [
+            self.sets.add_concept_set(model.convert_json(fields[name], int))
+            for name, attribute in _get_domain(criterion).selectors.items()
+            if isinstance(attribute, ConceptSetTest) and fields.get(name) is not None
+        ]
 
     def translate_group(self, group: model.Group) -> str:
         """Return a condition on an index event that lies in an observation period."""

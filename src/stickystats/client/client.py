@@ -72,7 +72,7 @@ from stickystats.protocol.concepts import (
     ConceptList,
 )
 from stickystats.protocol.totals import FULL_VIEW, VIEWS
-from stickystats.runtime.config import AXIS_INDEXES_HEADER
+from stickystats.runtime.config import AXIS_INDEXES_HEADER, CODE_WARNINGS_HEADER
 
 FIRST_WAIT_S = 1.0  # After it, the client reports which sites a release waits for.
 POLL_WAIT_S = 5.0
@@ -474,6 +474,7 @@ class Client:
         pending: Pending | None = None
         reported: Pending | None = None
         requested: list[RequestedStatistic] = []
+        code_warnings: list[str] = []
         view_query = "" if self.view == FULL_VIEW else f"&view={self.view}"
         first_request = (method, path, body, headers)
         while True:
@@ -507,6 +508,9 @@ class Client:
                 raise
             if body is not None:
                 requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))
+                code_warnings = msgspec.json.decode(
+                    response.headers.get(CODE_WARNINGS_HEADER, "[]")
+                )
             if response.status == 200:
                 missing_sites = response.headers.get("Missing-Sites", "").replace(",", " ").split()
                 release = Release(
@@ -516,6 +520,7 @@ class Client:
                     missing_sites,
                     self._fetch_document,
                 )
+                release.warnings = code_warnings
                 for result in release.statistics:
                     result.add_code_names(partial(self._find_code_names, release.dataset))
                 return release

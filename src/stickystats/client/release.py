@@ -111,6 +111,7 @@ class Release:
         self.roster = fields.roster
         self.sites = fields.sites
         self.missing_sites = list(missing_sites)  # Temporarily dropped. Not in the document.
+        self.warnings: list[str] = []  # About the request's code sets. Not in the document.
         self.statistics = [
             Result(result, names, self._source.get_result_loader(index))
             for index, (result, names) in enumerate(

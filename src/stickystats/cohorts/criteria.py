@@ -9,7 +9,7 @@ import msgspec
 from stickystats.cohorts import model
 from stickystats.protocol.concepts import Concept
 from stickystats.query.errors import InvalidRequest, call_at, quote_input, suggest_name
-from stickystats.query.events.vocabulary import get_vocabulary_system
+from stickystats.query.schema.codes import get_official_spelling
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.names import KEYWORDS, NAME
@@ -221,8 +221,8 @@ class CriterionTranslator:
     def _describe_code(self, code: str, has_descendants: bool, column: Column) -> str:
         if code.endswith("*"):
             return f"any code that starts with {code[:-1]}" if code[:-1] else "any code"
-        system = get_vocabulary_system(column)
-        if not system or (concept := self._find_concept(system, code)) is None:
+        system, spelling = column.system, get_official_spelling(column, code)
+        if not system or (concept := self._find_concept(system, spelling)) is None:
             return f"code {code}"
         if not concept.descendant_count:
             if system == "omop" and column.domain and not concept.is_standard:

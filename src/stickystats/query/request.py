@@ -169,6 +169,8 @@ def define_request(
     def define_in_scope(scope: Scope) -> DefinedRequest:
         canonicalizer = _Canonicalizer(scope, pooling, mechanism)
         results = canonicalizer.define_statistics(request.statistics, checks_text_size)
+        if scope.resolver:
+            scope.resolver.check_partial_sets()
         # These are the checks that sites run, so that none refuses an admitted definition.
         statistics = [result.statistic for result in results]
         if any(statistic.events for statistic in statistics):

@@ -13,7 +13,7 @@ from stickystats.query.events.expansion import Expander
 from stickystats.query.events.form import EventForm, build_event_form
 from stickystats.query.events.operations import PatientColumn
 from stickystats.query.events.parser import parse_expression
-from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
+from stickystats.query.events.vocabulary import Vocabulary
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.model import Statistic, list_derived_columns
 from stickystats.query.syntax.parser import Expression, parse_where
@@ -81,7 +81,7 @@ class ColumnScope:
         if self.resolver:
             for leaf in iterate_leaves(predicate):
                 column = self._schema.get_column(leaf.column)
-                if isinstance(leaf, HasCode) and get_vocabulary_system(column):
+                if isinstance(leaf, HasCode) and column.system:
                     patterns = (*leaf.codes, *[prefix + "*" for prefix in leaf.prefixes])
                     self.resolver.resolve_set(SetRequest(patterns), column)
         return predicate

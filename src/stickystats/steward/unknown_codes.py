@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from stickystats.query.events.vocabulary import get_vocabulary_system
-from stickystats.query.schema.model import Schema
+from stickystats.query.schema.codes import get_official_spelling
+from stickystats.query.schema.model import Column, Schema
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.site.server.methods import MAX_LOOKUP_CODES, FindKnownCodes
 from stickystats.steward.client import StewardClient
@@ -26,9 +26,9 @@ def add_unknown_codes(client: StewardClient, schema: Schema, report: "LoadReport
         for table in (table for table in schema.tables if table.name in events):
             counts = events[table.name].code_counts
             unknown_codes = {
-                it.name: _list_unknown_codes(client, schema.vocabulary, system, [*counts[it.name]])
+                it.name: _list_unknown_codes(client, schema.vocabulary, it, [*counts[it.name]])
                 for it in table.columns
-                if it.name in counts and (system := get_vocabulary_system(it))
+                if it.name in counts and it.system
             }
             events[table.name] = replace(events[table.name], unknown_codes=unknown_codes)
     except RpcError as error:
@@ -37,10 +37,10 @@ def add_unknown_codes(client: StewardClient, schema: Schema, report: "LoadReport
 
 
 def _list_unknown_codes(
-    client: StewardClient, digest: str, system: str, codes: list[str]
+    client: StewardClient, digest: str, column: Column, codes: list[str]
 ) -> list[str]:
-    known_codes = set()
+    known_codes, spellings = set(), [get_official_spelling(column, code) for code in codes]
     for start in range(0, len(codes), MAX_LOOKUP_CODES):
-        page = codes[start : start + MAX_LOOKUP_CODES]
-        known_codes.update(client.call_leader(FindKnownCodes(digest, system, page)))
-    return [code for code in codes if code not in known_codes]
+        page = spellings[start : start + MAX_LOOKUP_CODES]
+        known_codes.update(client.call_leader(FindKnownCodes(digest, column.system or "", page)))
+    return [code for code, text in zip(codes, spellings, strict=True) if text not in known_codes]

@@ -95,7 +95,7 @@ def test_range_that_has_no_expansion_is_refused(pattern):
     ("column", "patterns"),
     [
         (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "E11.*", "A10BA02", "A10B*", "N02A", "*"]),
-        (VALIDATED, ["E11.9", "E11.*", "E1*", "*"]),
+        (VALIDATED, ["E11.9", "E11.9*", "E1*", "*"]),
         (OMOP, ["201826", "*"]),
         (Column("x", "codes", pattern=".+"), ["insulin glargine", "insulin *", "A12-*", "8140/3"]),
         (Column("x", "codes", pattern="E[0-9]{2}[.][0-9]+|E[0-9]{4}"), ["E11.65", "E1165"]),
@@ -157,3 +157,8 @@ def test_prefix_is_valid_exactly_if_a_valid_code_starts_with_it(pattern):
     for text in texts:
         if "]" not in text:
             assert (find_code_error(column, text, is_prefix=True) is None) == (text in expected)
+
+
+def test_validating_system_refuses_a_prefix_that_ends_in_its_point():
+    with pytest.raises(InvalidRequest, match=r"write has_code\(diagnoses, 'I10\*'\)"):
+        build_code_test(VALIDATED, ["I10.*"])

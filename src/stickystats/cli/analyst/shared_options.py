@@ -88,6 +88,8 @@ class Output:
             print_release(release, include_sites)
         if release.missing_sites and (self.as_json or self.as_csv):
             print_warning(f"missing sites: {', '.join(release.missing_sites)}")
+        for warning in release.warnings:
+            print_warning(warning)
         if self.plot_path is not None:
             release.plot(per_site=include_sites or None).savefig(self.plot_path)
 

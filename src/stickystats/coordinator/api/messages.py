@@ -1,5 +1,6 @@
 """What a front end and its replica send each other."""
 
+import json
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Literal, NamedTuple
 
@@ -11,6 +12,8 @@ from stickystats.coordinator.state.commands import Call
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling
 from stickystats.query.statistics.pooled import read_mechanism
+from stickystats.query.statistics.warnings import summarize_set_warnings
+from stickystats.runtime.config import AXIS_INDEXES_HEADER, CODE_WARNINGS_HEADER
 
 # A larger document is read with `ReadDocument`, once for all the clients that are receiving it.
 MAX_INLINE_DOCUMENT_BYTES = 128 << 10
@@ -53,6 +56,15 @@ class ParsedBody(msgspec.Struct):
         """
         max_bytes = BASE_DEFINITION_BYTES + DEFINITION_BYTES_PER_BODY_BYTE * body_size_bytes
         return sum(map(len, self.canonical.definitions)) > max_bytes
+
+    def create_headers(self) -> dict[str, str]:
+        """Return what a response says about the request, since equal requests share a document."""
+        headers = {}
+        if any(orders := self.canonical.axis_indexes):
+            headers[AXIS_INDEXES_HEADER] = msgspec.json.encode(orders).decode()
+        if set_warnings := self.canonical.set_warnings:
+            headers[CODE_WARNINGS_HEADER] = json.dumps(summarize_set_warnings(set_warnings))
+        return headers
 
     def replace_canonical(self, canonical: CanonicalRequest) -> "ParsedBody":
         return msgspec.structs.replace(

@@ -73,6 +73,8 @@ def _find_pattern_error(column: Column, pattern: str) -> CodeError | None:
         return None
     if stem[-1:].isspace() and not is_pattern_prefix(column, stem):  # Unlike 'insulin *'.
         return CodeError("has a space before the *")
+    if star and stem.endswith(".") and column.system and not column.normalize:
+        return CodeError("misses the code that ends before its point")  # I10 has no subdivisions.
     text = pattern.partition("*")[0].strip()
     # Normalization must not turn the notation E11.x into the code or prefix E11X.
     error = (

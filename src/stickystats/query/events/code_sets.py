@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import chain
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,12 +18,14 @@ from stickystats.query.errors import (
     suggest_name,
 )
 from stickystats.query.events import limits
+from stickystats.query.events.column_vocabulary import ColumnVocabulary
 from stickystats.query.events.expansion import Expander, Expansion, SetExpression, check_set_depth
 from stickystats.query.events.operations import CodeSet
 from stickystats.query.events.vocabulary import Vocabulary, get_vocabulary_system
 from stickystats.query.schema.model import Column
 from stickystats.query.schema.names import check_names
 
+_MAX_NAMED_SETS = 5
 _NESTED_FIELDS = ("codes", "descendants", "mapped", "exclude")
 
 
@@ -34,7 +36,7 @@ class SetRequest(NamedTuple):
     descendants: tuple[str, ...] = ()
     mapped: "SetRequest | None" = None
     exclude: "SetRequest | None" = None
-    allow_unknown: bool = False
+    allow_unknown: bool | Literal["some"] = False  # For "some", see `check_partial_sets`.
 
 
 class SetWarning(NamedTuple):
@@ -62,6 +64,7 @@ class CodeSetResolver:
             for name, value in code_sets.items()
         }
         self._results: dict[tuple[str, Column], CodeSet] = {}
+        self._has_known_code: dict[str, bool] = {}  # By set with `allow_unknown` "some".
 
     def has_set(self, name: str) -> bool:
         return name.lower() in self._requests
@@ -80,15 +83,39 @@ class CodeSetResolver:
 
     def resolve_set(self, request: SetRequest, column: Column, name: str = "") -> CodeSet:
         expression = self._normalize_set(request, column)
-        system = get_vocabulary_system(column) if expression.needs_vocabulary else None
-        expansion = self._expander.expand_set(system, expression)
+        system, vocabulary = column.system, self._find_vocabulary(column)
+        if not expression.needs_vocabulary:
+            expansion = self._expander.expand_set(None, expression)
+        elif isinstance(vocabulary, ColumnVocabulary):
+            expansion = self._expander.compute_expansion(vocabulary, system, expression)
+        else:
+            expansion = self._expander.expand_set(system, expression)
         if self._validates_codes:
             warning = SetWarning(name, column.name, *self._check_set(expression, expansion, column))
             if not request.allow_unknown:
                 _refuse_set(warning, expansion)
             elif warning.unknown_codes or warning.missing_domain:
                 self.warnings.append(warning)
+            if request.allow_unknown == "some":
+                self._has_known_code[name] = self._includes_known_code(expression, column)
+        if not expression.needs_vocabulary:
+            return CodeSet(expression, expansion.digest)
+        # A site expands a set in the vocabulary's own spelling, and only for a normalizing system.
+        if isinstance(vocabulary, ColumnVocabulary) and (
+            not get_vocabulary_system(column)
+            or self._expander.expand_set(system, expression) != expansion
+        ):
+            return CodeSet(self._list_codes(vocabulary, system, expression), expansion.digest)
         return CodeSet(expression, expansion.digest, system)
+
+    def check_partial_sets(self) -> None:
+        """The resolved sets with `allow_unknown` "some" need one known code among them."""
+        if self._has_known_code and not any(self._has_known_code.values()):
+            names = " or ".join(map(repr, list(self._has_known_code)[:_MAX_NAMED_SETS]))
+            raise UnmatchableCode(
+                f"the vocabulary has no code of code set {names}, so nobody would be counted; "
+                'correct the codes, or change "allow_unknown" from "some" to true'
+            )
 
     def resolve_codes(self, value: object, column: Column) -> tuple[str, ...]:
         """Return the normalized codes of an untrusted array, in its order."""
@@ -118,12 +145,37 @@ class CodeSetResolver:
                 expression = replace(expression, **{field: value})
         return expression
 
+    def _find_vocabulary(self, column: Column) -> Vocabulary | None:
+        """Return the vocabulary of the column's system, in the spelling of its stored codes."""
+        vocabulary = self._expander.find_vocabulary(column.system)
+        if vocabulary and (column.ignore_characters or not column.normalize):
+            return ColumnVocabulary(vocabulary, column)
+        return vocabulary
+
+    def _list_codes(
+        self, vocabulary: Vocabulary, system: str | None, expression: SetExpression
+    ) -> SetExpression:
+        """Return an expression with the same expansion that needs no vocabulary."""
+        included = replace(expression, prefixes=(), exclude=None)
+        codes = self._expander.compute_expansion(vocabulary, system, included).iterate_codes()
+        listed = build_code_set("", list(codes), expression.prefixes)
+        exclude = expression.exclude and self._list_codes(vocabulary, system, expression.exclude)
+        return SetExpression(listed.codes, listed.prefixes, exclude=exclude)
+
+    def _includes_known_code(self, expression: SetExpression, column: Column) -> bool:
+        if not column.system or not (vocabulary := self._find_vocabulary(column)):
+            return True
+        included = replace(expression, mapped=None, exclude=None)
+        unknown_codes = list(_iterate_unknown_codes(vocabulary, column.system, included))
+        if len(unknown_codes) < len(included.codes + included.prefixes + included.descendants):
+            return True
+        return bool(expression.mapped and self._includes_known_code(expression.mapped, column))
+
     def _check_set(
         self, expression: SetExpression, expansion: Expansion, column: Column
     ) -> tuple[tuple[str, ...], str | None]:
         """Return the unknown codes, and the column's domain if the set has no code of it."""
-        system = get_vocabulary_system(column)
-        if not system or not (vocabulary := self._expander.find_vocabulary(system)):
+        if not (system := column.system) or not (vocabulary := self._find_vocabulary(column)):
             return (), None
         unknown_codes = tuple(sorted(set(_iterate_unknown_codes(vocabulary, system, expression))))
         if column.domain:
@@ -177,8 +229,10 @@ def _read_set(value: object, depth: int = 1) -> SetRequest:
             fields[name] = call_at(name, _read_codes, field)
         elif name in ("mapped", "exclude"):
             fields[name] = call_at(name, lambda nested: _read_set(nested, depth + 1), field)
-        elif not isinstance(field, bool):
-            raise InvalidRequest(f"`{name}` must be true or false, got {quote_input(field)}")
+        elif not isinstance(field, bool) and field != "some":
+            raise InvalidRequest(
+                f'`{name}` must be true or false, or "some", got {quote_input(field)}'
+            )
     return SetRequest(**fields)
 
 

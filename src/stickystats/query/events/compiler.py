@@ -15,7 +15,13 @@ from typing import Any, TypeVar
 
 from stickystats.query.canonical.comparisons import Value
 from stickystats.query.canonical.predicate import Predicate
-from stickystats.query.errors import InvalidRequest, call_at, quote_input, suggest_name
+from stickystats.query.errors import (
+    InvalidRequest,
+    UnmatchableCode,
+    call_at,
+    quote_input,
+    suggest_name,
+)
 from stickystats.query.events import operations as ops
 from stickystats.query.events.arithmetic import build_product, build_quotient, build_sum
 from stickystats.query.events.code_sets import CodeSetResolver, SetRequest
@@ -72,6 +78,7 @@ class Compiler:
         validates_codes: bool = True,
     ) -> None:
         self.graph = graph
+        self._validates_codes = validates_codes
         self.converter = PredicateConverter(graph, max_step_count)
         self.resolver = CodeSetResolver(code_sets, graph.expander, validates_codes)
         self._comparisons = ComparisonBuilder(self.converter, self.resolver)
@@ -262,18 +269,33 @@ class Compiler:
         return self.graph.add_node(ops.Field(_spell_column(events, name), depth), events.origin)
 
     def _build_subset(self, events: Node, set_name: str) -> Node:
-        columns = events.events_type.columns
-        names = [name for name, column in columns.items() if column.type == "code"]
-        if len(names := [name for name in names if name.lower() == "code"] or names) != 1:
+        if len(names := _list_subset_columns(events)) != 1:
             raise InvalidRequest(
                 "events[code_set] needs one column of type code, or one named 'code', and these "
                 f"events have {len(names)}; apply it to each table, or use "
                 "events alias WHERE has_code(alias.column, code_set)"
             )
+        for table in self._list_tables(events) if self._validates_codes else ():
+            if _list_subset_columns(table) != names:
+                raise UnmatchableCode(
+                    f"the union's only code column is {names[0]!r}, which is not the one that "
+                    "table[code_set] tests in each of its tables; apply the set to each table"
+                )
         field = self._build_field(events, names[0])
         code_set = self.resolver.resolve_name(set_name, field.value_type)
         condition = self._comparisons.build_code_test(field, code_set)
         return self._selections.select_events(events, condition)
+
+    def _list_tables(self, events: Node) -> list[Node]:
+        """Return the tables that supply the columns of `events`."""
+        nodes, visited = [events.origin], {events.origin}
+        for node in nodes:
+            sources = node.operands if isinstance(node.operation, ops.Union) else node.operands[:1]
+            self.graph.add_steps(len(sources))
+            origins = [it for it in dict.fromkeys(x.origin for x in sources) if it not in visited]
+            nodes += origins
+            visited.update(origins)
+        return [node for node in nodes if isinstance(node.operation, ops.Table)]
 
     def _build_selection(self, events: Node, alias: str, clauses: dict[str, Syntax]) -> Node:
         self._aliases.insert(0, (alias, events))
@@ -319,6 +341,12 @@ class Compiler:
 
 def _keep_term(term: Term) -> Term:
     return term
+
+
+def _list_subset_columns(events: Node) -> list[str]:
+    """Return the code column named "code", or else all code columns."""
+    names = [name for name, item in events.events_type.columns.items() if item.type == "code"]
+    return [name for name in names if name.lower() == "code"] or names
 
 
 def _spell_column(events: Node, name: str) -> str:

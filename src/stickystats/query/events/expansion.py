@@ -1,7 +1,7 @@
 """Expands the canonical expression of a code set. Digests are frozen by golden vectors."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice, pairwise
 
 import msgspec
@@ -34,6 +34,12 @@ class SetExpression(
         return bool(
             self.descendants or self.mapped or (self.exclude and self.exclude.needs_vocabulary)
         )
+
+    def iterate_parts(self) -> Iterator["SetExpression"]:
+        """Yield this set and every nested one."""
+        yield self
+        for nested in filter(None, (self.mapped, self.exclude)):
+            yield from nested.iterate_parts()
 
 
 class Expansion(msgspec.Struct, frozen=True):
@@ -70,11 +76,17 @@ class Expander:
     def expand_set(self, system: str | None, expression: SetExpression) -> Expansion:
         """`expression` may be untrusted. Raises InvalidRequest, or its subclass TooLarge."""
         if (expansion := self._expansions.get((system, expression))) is None:
-            bounds = self._compute_bounds(system, expression, depth=1)
-            check_limit("the number of codes in a set", len(bounds) // 2, limits.MAX_SET_CODES)
-            digest = hash_fields("code-set", _SEPARATOR.join(bounds)).hex()
-            expansion = self._expansions[system, expression] = Expansion(tuple(bounds), digest)
+            expansion = self.compute_expansion(self.find_vocabulary(system), system, expression)
+            self._expansions[system, expression] = expansion
         return expansion
+
+    def compute_expansion(
+        self, vocabulary: Vocabulary | None, system: str | None, expression: SetExpression
+    ) -> Expansion:
+        """As `expand_set`, with another spelling of the vocabulary, and without a cache."""
+        bounds = self._compute_bounds(vocabulary, system, expression, depth=1)
+        check_limit("the number of codes in a set", len(bounds) // 2, limits.MAX_SET_CODES)
+        return Expansion(tuple(bounds), hash_fields("code-set", _SEPARATOR.join(bounds)).hex())
 
     def collect_codes(self, codes: Iterable[str]) -> list[str]:
         """Return `codes` as a list, and count them towards MAX_VISITED_CODES."""
@@ -88,7 +100,12 @@ class Expander:
         return result
 
     def _compute_bounds(
-        self, system: str | None, expression: SetExpression, depth: int, is_mapped: bool = False
+        self,
+        vocabulary: Vocabulary | None,
+        system: str | None,
+        expression: SetExpression,
+        depth: int,
+        is_mapped: bool = False,
     ) -> list[bytes]:
         check_set_depth(depth)
         for texts in (expression.codes, expression.prefixes, expression.descendants):
@@ -99,7 +116,7 @@ class Expander:
             raise InvalidRequest("`mapped` takes no prefixes; list the codes, or use `descendants`")
         codes = self.collect_codes(expression.codes + expression.descendants)
         if expression.descendants or expression.mapped:
-            if not system or not (vocabulary := self.find_vocabulary(system)):
+            if not system or not vocabulary:
                 cause = f"none for system {system!r}" if system else "no `system` for this column"
                 raise InvalidRequest(
                     f"`descendants` and `mapped` need a vocabulary, and the dataset has {cause}; "
@@ -108,13 +125,17 @@ class Expander:
             if ancestors := expression.descendants:
                 codes += self.collect_codes(vocabulary.iterate_descendants(system, ancestors))
             if expression.mapped:
-                bounds = self._compute_bounds(system, expression.mapped, depth + 1, is_mapped=True)
+                bounds = self._compute_bounds(
+                    vocabulary, system, expression.mapped, depth + 1, is_mapped=True
+                )
                 targets = list(map(bytes.decode, bounds[::2]))
                 codes += targets
                 codes += self.collect_codes(vocabulary.iterate_source_codes(system, targets))
         bounds = _build_bounds(codes, self.collect_codes(expression.prefixes))
         if expression.exclude:
-            excluded = self._compute_bounds(system, expression.exclude, depth + 1, is_mapped)
+            excluded = self._compute_bounds(
+                vocabulary, system, expression.exclude, depth + 1, is_mapped
+            )
             return _subtract_ranges(bounds, excluded)
         return bounds
 

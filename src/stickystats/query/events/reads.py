@@ -4,11 +4,13 @@
 alone, and needs no vocabulary, so a site computes it before it checks its policy.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from itertools import product
 from typing import NamedTuple, assert_never
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.codec import decode_operations
+from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.value_types import can_unite_columns
 from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
 from stickystats.query.schema.model import Column, Schema
@@ -73,6 +75,25 @@ def find_form_reads(graph: bytes, schema: Schema) -> Reads:
             read_names[source] |= names
             order_names[source] |= ordering
     return Reads(frozenset(columns), frozenset(order_columns - columns))
+
+
+def iterate_code_tests(graph: bytes, schema: Schema) -> Iterator[tuple[Column, SetExpression]]:
+    """Yield each set, nested ones too, with each stored column whose codes it tests."""
+    nodes = decode_operations(graph)
+    event_columns = _describe_nodes(nodes, schema)[0]
+    columns: list[dict[Column, None]] = []  # Per node, those whose code can be its value.
+    for operation, operands in nodes:
+        sources: list[Column | None] = []
+        match operation:
+            case ops.PatientColumn(name) if schema.has_column(name):
+                sources = [schema.get_column(name)]
+            case ops.Field(name) | ops.Aggregate("only", name):
+                sources = [event_columns[operands[0]].get(name)]
+            case ops.If():
+                sources = [column for operand in operands[1:] for column in columns[operand]]
+            case ops.HasCode() if isinstance(code_set := nodes[operands[1]][0], ops.CodeSet):
+                yield from product(columns[operands[0]], code_set.expression.iterate_parts())
+        columns.append({it: None for it in sources if it and it.type in ("code", "codes")})
 
 
 def _describe_nodes(

@@ -53,5 +53,5 @@ def get_unavailable_vocabulary(digest: str | None) -> Vocabulary | None:
 
 
 def get_vocabulary_system(column: Column) -> str | None:
-    """Return the column's system, if its stored codes are spelled as a vocabulary's are."""
+    """Return the system that a form's code set on `column` may name, for a site to expand."""
     return column.system if column.normalize else None

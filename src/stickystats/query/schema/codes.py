@@ -97,6 +97,25 @@ def find_official_spelling(column: Column, text: str, is_prefix: bool = False) -
     return None
 
 
+def get_official_spelling(column: Column, code: str, is_prefix: bool = False) -> str:
+    """Return a vocabulary's spelling of the stored `code`, or `code` itself if it has none."""
+    return find_official_spelling(column, code, is_prefix) or code
+
+
+def find_stored_spelling(column: Column, official_code: str) -> str | None:
+    """Return the spelling of a vocabulary's code in the column's rows and definitions.
+
+    If a system only validates, a pattern that excludes the official spelling declares another.
+    """
+    code = apply_ignore_options(column, official_code)
+    if column.is_normalized_by_system:
+        return code
+    spellings = (
+        convert(text) for convert in (str, str.lower) for text in (code, code.replace(".", ""))
+    )
+    return next((text for text in spellings if matches_pattern(column, text)), None)
+
+
 def normalize_plain_code(column: Column, text: str, is_prefix: bool = False) -> str | None:
     """A fast path for `find_code_error` and `normalize_code`. None means that they must decide."""
     for system in list_systems(column) if column.pattern is None else ():

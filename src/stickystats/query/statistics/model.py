@@ -24,10 +24,11 @@ from stickystats.query.canonical.predicate import (
     iterate_leaves,
 )
 from stickystats.query.canonical.predicate_codec import check_ascending
+from stickystats.query.canonical.sets import build_code_set
 from stickystats.query.errors import InvalidRequest, check_limit, quote_input
 from stickystats.query.events.form import EventForm
 from stickystats.query.events.nodes import is_derived_column
-from stickystats.query.events.reads import Reads, find_form_reads
+from stickystats.query.events.reads import Reads, find_form_reads, iterate_code_tests
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import MAX_WIDTH, ColumnType, format_units
 from stickystats.query.statistics.pooled import PooledMechanism
@@ -171,6 +172,17 @@ def find_reads(statistics: Sequence[Statistic], schema: Schema) -> Reads:
         columns |= reads.columns
         order_columns |= reads.order_columns
     return Reads(frozenset(columns), frozenset(order_columns - columns))
+
+
+def iterate_code_lists(statistic: Statistic, schema: Schema) -> Iterator[tuple[Column, HasCode]]:
+    """Yield all codes and prefixes that the statistic lists, also in `events`, by column."""
+    for leaf in iterate_references(statistic):
+        if isinstance(leaf, HasCode):
+            yield schema.get_column(leaf.column), leaf
+    for column, item in (
+        iterate_code_tests(statistic.events.graph, schema) if statistic.events else ()
+    ):
+        yield column, build_code_set(column.name, item.codes, item.prefixes)
 
 
 def list_derived_columns(statistic: Statistic) -> list[str]:

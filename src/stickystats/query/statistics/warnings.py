@@ -1,16 +1,22 @@
 """Likely mistakes in a valid statistic. They follow from public data alone, never from rows."""
 
 from collections.abc import Iterable, Iterator
+from textwrap import shorten
 
 import msgspec
 
-from stickystats.query.canonical.predicate import FALSE, HasCode, Or, iterate_leaves
+from stickystats.query.canonical.predicate import FALSE
+from stickystats.query.events import operations as ops
 from stickystats.query.events.code_sets import SetWarning
+from stickystats.query.events.codec import decode_operations
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import DEFAULT_SYSTEMS
 from stickystats.query.schema.model import Column
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
-from stickystats.query.statistics.model import Statistic, list_cases
+from stickystats.query.statistics.model import Statistic, iterate_code_lists, list_cases
+
+_MAX_SUMMARY_COUNT = 3
+_MAX_SUMMARY_LENGTH = 200
 
 
 class StatisticWarning(msgspec.Struct, frozen=True):
@@ -27,14 +33,19 @@ def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[
         yield StatisticWarning(
             "matches_nobody", f"{name} can match nobody, so that answer would be noise alone"
         )
-    leaves = iterate_leaves(Or(tuple(conditions.values())))
-    leaves_by_code = {
-        code: leaf for leaf in leaves if isinstance(leaf, HasCode) for code in leaf.codes
+    elif statistic.events and _has_empty_selection(statistic.events.graph):
+        yield StatisticWarning(
+            "matches_nobody", "a condition on events can match no event, given the schema's bounds"
+        )
+    columns_by_code = {
+        code: column
+        for column, leaf in iterate_code_lists(statistic, finder.schema)
+        for code in leaf.codes
     }
     parent_codes = (
         code
-        for code in sorted(leaves_by_code, key=len)  # The shortest is the likeliest prefix.
-        if _can_have_subdivisions(finder.schema.get_column(leaves_by_code[code].column), code)
+        for code in sorted(columns_by_code, key=len)  # The shortest is the likeliest prefix.
+        if _can_have_subdivisions(columns_by_code[code], code)
     )
     if code := next(parent_codes, None):
         yield StatisticWarning(
@@ -56,6 +67,26 @@ def iterate_set_warnings(warnings: Iterable[SetWarning]) -> Iterator[StatisticWa
                 "wrong_domain",
                 f"code set {name!r}: no code is of domain {domain!r}, which {column!r} holds",
             )
+
+
+def summarize_set_warnings(warnings: Iterable[SetWarning]) -> list[str]:
+    """Return a few short texts, which fit in a header."""
+    details = list(dict.fromkeys(item.detail for item in iterate_set_warnings(warnings)))
+    texts = [
+        shorten(text[: 2 * _MAX_SUMMARY_LENGTH], _MAX_SUMMARY_LENGTH)
+        for text in details[:_MAX_SUMMARY_COUNT]
+    ]
+    if other_count := len(details) - len(texts):
+        texts.append(f"the request's estimate has {other_count:,} more warnings")
+    return texts
+
+
+def _has_empty_selection(graph: bytes) -> bool:
+    nodes = decode_operations(graph)
+    return any(
+        isinstance(operation, ops.Filter) and nodes[operands[1]][0] == ops.Scalar("boolean", 0)
+        for operation, operands in nodes
+    )
 
 
 def _can_have_subdivisions(column: Column, code: str) -> bool:

@@ -191,7 +191,9 @@ class Store:
     def misses_undotted_codes(self, statistics: Sequence[Statistic], noise_key: bytes) -> bool:
         """Return whether the store predates 0.6.0 and lacks the point of a statistic's ICD code."""
         return not self.manifest.limits_row_codes and misses_codes(
-            statistics, lambda name: self._list_undotted_systems(noise_key, name)
+            statistics,
+            self.manifest.schema,
+            lambda name: self._list_undotted_systems(noise_key, name),
         )
 
     def close(self) -> None:

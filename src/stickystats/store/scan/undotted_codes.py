@@ -11,7 +11,8 @@ from stickystats.privacy.noise import sample_noise
 from stickystats.query.canonical.predicate import HasCode
 from stickystats.query.canonical.sets import build_code_set, contains_code, has_prefix
 from stickystats.query.schema.code_systems import CODE_SYSTEMS, CodeSystem
-from stickystats.query.statistics.model import Statistic, iterate_references
+from stickystats.query.schema.model import Schema
+from stickystats.query.statistics.model import Statistic, iterate_code_lists
 
 # The result is observable, so the threshold has Laplace noise: epsilon 0.1, or a scale of 10 rows.
 _THRESHOLD_COST = Cost("epsilon", parse_amount("0.1"))
@@ -46,14 +47,16 @@ def iterate_undotted_systems(
 
 
 def misses_codes(
-    statistics: Sequence[Statistic], list_undotted_systems: Callable[[str], list[CodeSystem]]
+    statistics: Sequence[Statistic],
+    schema: Schema,
+    list_undotted_systems: Callable[[str], list[CodeSystem]],
 ) -> bool:
     """Return whether a has_code lists a code only with the point that its column's rows lack."""
     return any(
         system.normalize(text, is_prefix=True)
         for statistic in statistics
-        for leaf in iterate_references(statistic)
-        if isinstance(leaf, HasCode)
+        for column, leaf in iterate_code_lists(statistic, schema)
+        if column.type == "codes"
         for system in list_undotted_systems(leaf.column)
         for text in _iterate_unpaired_patterns(leaf)
     )

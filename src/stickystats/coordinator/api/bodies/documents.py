@@ -38,7 +38,7 @@ class CodeSet(_RequestFields):
     descendants: list[str] | None = None
     mapped: "CodeSet | None" = None
     exclude: "CodeSet | None" = None
-    allow_unknown: Annotated[bool, describe("Not in a nested set.")] | None = None
+    allow_unknown: Annotated[bool | Literal["some"], describe("Not in a nested set.")] | None = None
 
 
 class ColumnAxis(_RequestFields):

@@ -5,7 +5,6 @@ from collections import defaultdict
 from functools import lru_cache
 from urllib.parse import urlencode
 
-import msgspec
 import zstandard
 from msgspec.structs import replace
 
@@ -54,7 +53,6 @@ from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.protocol.totals import FULL_VIEW
 from stickystats.query.errors import InvalidRequest
-from stickystats.runtime.config import AXIS_INDEXES_HEADER
 
 MAX_SCHEMA_RETRIES = 3
 SUPERSESSION_TIMEOUT_S = 5.0
@@ -125,9 +123,8 @@ class ReleaseHandlers:
             release_id = follow_source(archive, release_id, request.source_digest)
         if key is not None and request.selected_body and result.release_id:
             await self._rebind_released_key(caller, key, request.selected_body, result.release_id)
-        if (parsed := request.selected_body) and any(orders := parsed.canonical.axis_indexes):
-            header = {AXIS_INDEXES_HEADER: msgspec.json.encode(orders).decode()}
-            result.headers = {**result.headers, **header}
+        if request.selected_body and (headers := request.selected_body.create_headers()):
+            result.headers = {**result.headers, **headers}
         return result
 
     async def get_release(self, request: ApiRequest) -> ApiResponse:

@@ -30,7 +30,7 @@ from stickystats.privacy.default_margin import DefaultMargin
 from stickystats.protocol.concepts import MAX_CONCEPT_LIMIT, RELATIONS, ConceptList
 from stickystats.protocol.library import COLLECTIONS, ItemKind, ItemPage, ItemVersion
 from stickystats.protocol.totals import FULL_VIEW, VIEWS
-from stickystats.runtime.config import AXIS_INDEXES_HEADER
+from stickystats.runtime.config import AXIS_INDEXES_HEADER, CODE_WARNINGS_HEADER
 
 Schema = dict[str, Any]
 
@@ -59,6 +59,11 @@ _OPEN_RELEASE_DESCRIPTIONS = {
 _AXIS_INDEXES = {
     "description": "JSON: per statistic, the index in its `by` of each of the document's `axes`.",
     "required": False,  # A request without axes gets none.
+    "schema": STRING,
+}
+_CODE_WARNINGS = {
+    "description": "JSON: a text for each of the first sets whose `allow_unknown` had an effect.",
+    "required": False,
     "schema": STRING,
 }
 _STATUSES_BY_ROLE = {
@@ -347,6 +352,7 @@ def _describe_operation(operation: _Operation) -> Schema:
         for status in ("200", "202"):
             headers = fields["responses"][status].setdefault("headers", {})
             headers[AXIS_INDEXES_HEADER] = _AXIS_INDEXES
+            headers[CODE_WARNINGS_HEADER] = _CODE_WARNINGS
     return fields
 
 
