@@ -1,30 +1,59 @@
 """What the API derives from a request: its definitions, its estimate and its catalogue matches."""
 
+import asyncio
+import json
+from types import SimpleNamespace
+
 import pytest
+from msgspec.structs import replace
 
 from stickystats.cluster.network import build_dataset_command
-from stickystats.coordinator.api.endpoints.estimates import create_estimate
+from stickystats.coordinator.api.endpoints.estimates import EstimateHandlers, create_estimate
+from stickystats.coordinator.api.messages import ApiRequest
+from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.server.search import Search, canonicalize_filter
 from stickystats.coordinator.server.summaries import Forecast, summarize_release
 from stickystats.coordinator.state import commands
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.identity import get_statistic_id
-from stickystats.query.schema.model import encode_schema
+from stickystats.query.schema.model import decode_schema, encode_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support import coordinator_log
 from tests.support.coordinator_log import SITES, CoordinatorLog, create_schema
+from tests.support.events.fixtures import DATE, VOCABULARY, MemoryVocabulary
 from tests.support.query import PATIENTS, build_definition
 
+EVENT_TABLE = f"""
+    events.visits.start = {{ {DATE} }}
+    events.visits.end = {{ {DATE} }}
+    events.visits.code = {{ type = "code", system = "omop" }}"""
 DIABETES = "has_code(diagnoses, 'E11*')"
 
 
-def list_refusals(log, cost="rho=1", columns=()):
+def estimate_count(log, where, analyst=ADMINISTRATOR, get_vocabulary=lambda _: None, **fields):
+    """Return the code and the sites of each refusal that the API's handler foresees."""
+
+    async def run_job(analyst, size_bytes, job, **options):
+        return job()
+
+    async def authenticate_caller(request):
+        return SimpleNamespace(name=analyst, token_hash=None)
+
+    queues = SimpleNamespace(run_job=run_job)
+    authenticator = SimpleNamespace(authenticate_caller=authenticate_caller)
+    parser = BodyParser(log, queues, get_vocabulary)
+    handlers = EstimateHandlers(log, authenticator, parser, queues, get_vocabulary)
+    body = {"dataset": DATASET, "statistics": [{"kind": "count", "where": where, "rho": 1}]}
+    request = ApiRequest("", None, {}, {}, None, json.dumps(body | fields).encode())
+    refusals = json.loads(asyncio.run(handlers.estimate_release(request)).body)["refusals"]
+    return [(refusal["code"], tuple(refusal["sites"])) for refusal in refusals]
+
+
+def list_refusals(log, cost):
     version = len(log.dataset.schemas)
-    command = commands.Admit(
-        ADMINISTRATOR, DATASET, None, version, (b"1",), (cost,), columns=columns
-    )
+    command = commands.Admit(ADMINISTRATOR, DATASET, None, version, (b"1",), (cost,), columns=())
     forecast = Forecast("", 1, "rho", "1", None, None, [])
-    estimate = create_estimate(log.machine, command, [get_statistic_id(b"1")], [forecast])
+    estimate = create_estimate(log.machine, command, [get_statistic_id(b"1")], [forecast], {})
     return [(refusal["code"], refusal["sites"]) for refusal in estimate["refusals"]]
 
 
@@ -52,8 +81,53 @@ def test_estimate_foresees_a_column_that_a_snapshot_lacks():
     schema = create_schema(extra_text='columns.smoker = { type = "boolean" }')
     assert log.submit_command(commands.ExtendSchema(schema)).refusal is None
     log.rotate_snapshot(SITES[0], "s1", schema_version=2)
-    assert list_refusals(log, columns=("age", "smoker")) == [("site_policy", SITES[1:])]
-    assert list_refusals(log, columns=("age",)) == []
+    assert estimate_count(log, "age > 1 AND smoker") == [("site_policy", SITES[1:])]
+    assert estimate_count(log, "age > 1") == []
+
+
+def publish_versions(log, *schemas):
+    """All sites publish with the first of `schemas`, and only the first site with the second."""
+    for version, schema in enumerate(schemas, 2):
+        assert log.submit_command(commands.ExtendSchema(schema)).refusal is None
+        for site in SITES if version == 2 else SITES[:1]:
+            log.update_view(site, schema_count=version)
+            log.rotate_snapshot(site, f"s{version}", schema_version=version)
+
+
+def test_estimate_foresees_a_snapshot_without_observation_periods():
+    log, texts = CoordinatorLog(), ("", '\nobservation_periods = "visits"')
+    publish_versions(log, *[create_schema(extra_text=EVENT_TABLE + text) for text in texts])
+    where = "exists(visits v WHERE v.start > v.period_start)"
+    assert estimate_count(log, where) == [("site_policy", SITES[1:])]
+    assert estimate_count(log, "exists(visits)") == []
+
+
+def test_estimate_foresees_a_site_with_the_older_vocabulary():
+    vocabularies = {
+        digit * 64: MemoryVocabulary("omop", VOCABULARY.domains, {"10": codes}, {})
+        for digit, codes in (("1", ["11"]), ("2", ["11", "12"]))
+    }
+    log, schema = CoordinatorLog(), decode_schema(create_schema(extra_text=EVENT_TABLE))
+    publish_versions(log, *[encode_schema(replace(schema, vocabulary=key)) for key in vocabularies])
+
+    def estimate_descendants(code):
+        options = {"get_vocabulary": vocabularies.get, "code_sets": {"s": {"descendants": [code]}}}
+        return estimate_count(log, "exists(visits[s])", **options)
+
+    assert estimate_descendants("10") == [("site_policy", SITES[1:])]
+    assert estimate_descendants("20") == []
+    log.update_view(SITES[1], schema_count=3)
+    assert estimate_descendants("10") == [("site_policy", SITES[2:])]
+
+
+def test_estimate_foresees_the_quota_once_the_payer_has_cancelled():
+    log = CoordinatorLog()
+    log.create_analyst("ada")
+    log.create_analyst("bob", quota="0.1")
+    release_id = log.admit_count({"where": "age > 1", "rho": 1}, "ada").release_id
+    assert estimate_count(log, "age > 1", "bob") == []
+    assert log.submit_command(commands.CancelRelease("ada", release_id)).refusal is None
+    assert [code for code, _ in estimate_count(log, "age > 1", "bob")] == ["quota_exceeded"]
 
 
 @pytest.mark.parametrize(

@@ -9,13 +9,17 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import Cost
 from stickystats.query.canonical.sets import build_range_set
 from stickystats.query.events.work import check_event_work
-from stickystats.query.statistics.binding import BoundRelease
+from stickystats.query.request import ReleaseRequest, canonicalize_request
+from stickystats.query.schema.model import parse_schema
+from stickystats.query.statistics.binding import BoundRelease, bind_statistics
 from stickystats.query.statistics.model import CasesAxis, EdgesAxis, Statistic
 from stickystats.store.events.delay import DURATION_S_PER_WORK
 from stickystats.store.scan import delay, snapshot
 from tests.store.events.test_evaluation import compile_texts
 from tests.support.events.evaluator import evaluate_outputs
+from tests.support.events.fixtures import SCHEMA_TEXT
 from tests.support.events.generator import generate_patients, generate_schema
+from tests.support.events.requests import generate_clinical_patients
 from tests.support.events.stores import PatientStore
 
 
@@ -59,3 +63,24 @@ def test_delay_has_the_distribution_that_needs_100_000_pairs(monkeypatch):
     assert np.abs(probabilities - np.linspace(0, 1, len(angles))).max() < 0.015
     # At 99.99% confidence, a difference must be 3.89 standard errors.
     assert 2 * (3.89 * delay.MAX_DELAY_RATIO / (2 * np.pi)) ** 2 >= 100_000
+
+
+def test_axis_with_a_later_value_needs_no_node_per_value(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: 0)
+    schema, patients = parse_schema(SCHEMA_TEXT), generate_clinical_patients(0, 200)
+    extension = parse_schema(SCHEMA_TEXT.replace('"high"]', '"high", "critical", "invalid"]'))
+    request = ReleaseRequest(
+        dataset="clinical",
+        define={"flag": "first(labs).flag"},
+        statistics=[
+            {"kind": "histogram", "by": [{"column": "flag"}, {"cases": ["smoker"]}], "rho": "1"}
+        ],
+    )
+    releases = [
+        bind_statistics(canonicalize_request(request, version), schema, None)
+        for version in (schema, extension)
+    ]
+    assert releases[0].nodes.keys() == releases[1].nodes.keys()
+    store = PatientStore(schema, patients, tmp_path).store
+    expected, values = (store.evaluate_events(release)[0].tolist() for release in releases)
+    assert all(expected) and values == expected[:4] + [0] * 4 + expected[4:]

@@ -108,7 +108,7 @@ class Router:
         library = LibraryHandlers(backend, authenticator, queues, get_vocabulary)
         self.routes: Routes = {
             **self.releases.get_routes(),
-            **EstimateHandlers(backend, authenticator, parser, queues).get_routes(),
+            **EstimateHandlers(backend, authenticator, parser, queues, get_vocabulary).get_routes(),
             **CatalogueHandlers(backend, authenticator, queues, index).get_routes(),
             **SavedReleaseHandlers(backend, authenticator, queues, get_vocabulary).get_routes(),
             **StatusHandlers(backend, authenticator, queues).get_routes(),

@@ -13,7 +13,10 @@ from stickystats.coordinator.server.search import (
 )
 from stickystats.privacy.amounts import Unit, format_amount, parse_cost
 from stickystats.query.canonical.predicate import TRUE
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.events.vocabulary import VocabularySource, VocabularyUnavailable
 from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic, format_where, make_readable
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
@@ -129,3 +132,23 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
     # Code sets belong to the whole request, so their warnings appear once.
     forecasts[0].warnings.extend(dict.fromkeys(iterate_set_warnings(request.set_warnings)))
     return forecasts
+
+
+def forecast_binding_error(
+    definitions: tuple[bytes, ...],
+    schema: bytes,
+    vocabulary_digests: tuple[str | None, ...],
+    get_vocabulary: VocabularySource,
+) -> str:
+    """Return why a site with this snapshot schema and these vocabularies would refuse, or ""."""
+    statistics, detail = list(map(decode_statistic, definitions)), ""
+    for digest in vocabulary_digests:
+        try:
+            bind_statistics(statistics, decode_cached_schema(schema), get_vocabulary(digest))
+        except InvalidRequest as error:
+            detail = detail or str(error)
+        except VocabularyUnavailable:
+            return ""  # The request's own vocabulary is available, so the estimate does not wait.
+        else:
+            return ""
+    return detail

@@ -102,7 +102,8 @@ class Graph:
             raise InvalidRequest("a code set has a system if and only if it needs a vocabulary")
         if expansion.digest != code_set.digest:
             raise InvalidRequest(
-                "a code set's digest differs from that of its expansion with this vocabulary"
+                "a code set's digest differs from that of its expansion with the site's "
+                "vocabulary; the steward must approve the schema version with the new vocabulary"
             )
         return expansion
 

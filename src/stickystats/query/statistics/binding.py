@@ -86,7 +86,9 @@ class _Binder:
             return axis
         node, add_node = self.nodes[axis.column], self._graph.add_node
         column = require_type(node, axis.type)
-        if axis.type == "boolean" or axis.values == column.values:
+        # A later schema version appends values, whose cells the scan leaves empty.
+        is_aligned = axis.type == "category" and axis.values[: len(column.values)] == column.values
+        if axis.type == "boolean" or is_aligned:
             return axis
         # The last test matches the values that are not listed, which the edges then exclude.
         tests = [self._build_value_test(node, value) for value in (*axis.values, None)]

@@ -1,7 +1,7 @@
 """`POST /v1/estimates`: what a release request would cost, from this replica's state alone."""
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from typing import cast
@@ -26,7 +26,11 @@ from stickystats.coordinator.api.responses import (
 )
 from stickystats.coordinator.server.canonicalization import CanonicalRequest
 from stickystats.coordinator.server.precise_answers import PreciseAnswer, select_precise_answer
-from stickystats.coordinator.server.summaries import Forecast, forecast_request
+from stickystats.coordinator.server.summaries import (
+    Forecast,
+    forecast_binding_error,
+    forecast_request,
+)
 from stickystats.coordinator.state.accounting.ledger import Demand
 from stickystats.coordinator.state.admission.question_index import get_question_key
 from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
@@ -36,14 +40,20 @@ from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request, get_source_digest
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
-from stickystats.coordinator.state.registry.schemas import find_snapshot_version
+from stickystats.coordinator.state.registry.schemas import (
+    find_schema_content,
+    find_snapshot_version,
+    list_approved_digests,
+)
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Refusal
+from stickystats.protocol.messages import DatasetView, Refusal
 from stickystats.protocol.policy import check_columns
 from stickystats.query.events.form import list_input_names
+from stickystats.query.events.vocabulary import VocabularySource
 from stickystats.query.identity import get_release_id
 from stickystats.query.schema.code_declarations import get_request_schema
-from stickystats.query.schema.model import decode_schema
+from stickystats.query.schema.model import decode_cached_schema, decode_schema
+from stickystats.query.statistics.codec import has_events
 
 
 @lru_cache(maxsize=16)
@@ -51,33 +61,64 @@ def _read_column_names(schema: bytes) -> frozenset[str]:
     return frozenset(list_input_names(decode_schema(schema)))
 
 
-def _find_column_refusals(
-    machine: CoordinatorMachine, command: Admit, request: Request, order_columns: Sequence[str]
-) -> dict[str, Refusal]:
-    """Return the refusals that depend on the schema of a site's snapshot, which admission omits."""
-    dataset = machine.state.datasets[request.dataset]
-    record = machine.archive.get_network(request.network_snapshot_id).record
-    refusals = {}
+def _iterate_site_views(
+    machine: CoordinatorMachine, network_id: bytes
+) -> Iterator[tuple[str, DatasetView, bytes]]:
+    """Yield each site with its view and the schema of its snapshot, if those are known."""
+    record = machine.archive.get_network(network_id).record
+    dataset = machine.state.datasets[record.dataset]
     for site, snapshot in zip(record.sites, record.snapshots, strict=True):
-        view = machine.registry.get_view(site, request.dataset)
-        if view is None or snapshot not in view.snapshots:
-            continue
-        if (version := find_snapshot_version(dataset, view, snapshot)) is None:
-            continue
-        stored_names = _read_column_names(dataset.schemas[version - 1])
-        if names := set(command.columns or ()) - stored_names:
+        view = machine.registry.get_view(site, record.dataset)
+        if (
+            view is not None
+            and snapshot in view.snapshots
+            and (version := find_snapshot_version(dataset, view, snapshot))
+        ):
+            yield site, view, dataset.schemas[version - 1]
+
+
+def _find_column_refusals(
+    machine: CoordinatorMachine, canonical: CanonicalRequest, network_id: bytes
+) -> dict[str, Refusal]:
+    refusals = {}
+    for site, view, schema in _iterate_site_views(machine, network_id):
+        stored_names = _read_column_names(schema)
+        order_columns = filter(stored_names.__contains__, canonical.order_columns)
+        if names := set(canonical.columns) - stored_names:
             detail = f"unknown column {min(names)!r}: the site's snapshot has an older schema"
             refusals[site] = Refusal("site_policy", detail)
-        elif refusal := check_columns(view.policy, sorted(stored_names & {*order_columns})):
+        elif refusal := check_columns(view.policy, order_columns):
             refusals[site] = refusal
     return refusals
 
 
+def _group_sites_by_binding(
+    machine: CoordinatorMachine, command: Admit, network_id: bytes
+) -> dict[tuple[bytes, tuple[str | None, ...]], list[str]]:
+    """Return the sites by the schema and vocabularies that they try, unless those are `command`'s.
+
+    A site whose steward has not approved the request's vocabulary tries all others.
+    """
+    dataset, groups = machine.state.datasets[command.dataset], defaultdict(list)
+    own_schema = dataset.schemas[command.schema_version - 1]
+    own = (decode_cached_schema(own_schema).vocabulary,)
+    for site, view, schema in _iterate_site_views(machine, network_id):
+        digests = reversed(list_approved_digests(dataset, view))
+        schemas = [find_schema_content(dataset, digest) or schema for digest in digests]
+        approved = dict.fromkeys([decode_cached_schema(item).vocabulary for item in schemas])
+        groups[schema, own if own[0] in approved else tuple(approved)].append(site)
+    groups.pop((own_schema, own), None)
+    return groups
+
+
 def _find_policy_refusals(
-    machine: CoordinatorMachine, command: Admit, request: Request, order_columns: Sequence[str]
+    machine: CoordinatorMachine,
+    command: Admit,
+    request: Request,
+    site_refusals: Mapping[str, Refusal],
 ) -> list[Refusal]:
     sites_by_refusal: dict[Refusal, list[str]] = defaultdict(list)
-    refusals = _find_column_refusals(machine, command, request, order_columns)
+    refusals = dict(site_refusals)
     refusals |= machine.admission.policies.find_refusals(command, request)
     for site, refusal in refusals.items():
         sites_by_refusal[refusal].append(site)
@@ -103,6 +144,10 @@ def _find_admission_refusals(
         partial(machine.admission.check_budgets, request, demand),
         partial(machine.admission.select_payer, request, demand),
     ]
+    return _collect_refusals(checks)
+
+
+def _collect_refusals(checks: Sequence[Callable[[], object]]) -> list[Refusal]:
     refusals = []
     for check in checks:
         try:
@@ -117,9 +162,9 @@ def create_estimate(
     command: Admit,
     statistic_ids: Sequence[bytes],
     forecasts: Sequence[Forecast],
-    order_columns: Sequence[str] = (),
+    site_refusals: Mapping[str, Refusal],
 ) -> bodies.Estimate:
-    """Return the body of an estimate. Changes nothing."""
+    """Changes nothing. `site_refusals` are those that admission does not foresee."""
     admission, network_id = machine.admission, machine.admission.checks.resolve_network(command)
     release_id = get_release_id(network_id, statistic_ids)
     with suppress(Refused):  # `create_request` raises it again.
@@ -149,7 +194,9 @@ def create_estimate(
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
                 refusals += _find_admission_refusals(machine, command, request, demand)
-            refusals += _find_policy_refusals(machine, command, request, order_columns)
+            elif not release.active_requesters and release.analyst != command.analyst:
+                refusals += _collect_refusals([partial(admission.select_payer, request, demand)])
+            refusals += _find_policy_refusals(machine, command, request, site_refusals)
     return {
         "id": release_id.hex(),
         "snapshot": network_id.hex(),
@@ -188,7 +235,9 @@ class EstimateHandlers:
         authenticator: Authenticator,
         parser: BodyParser,
         queues: AnalystQueues,
+        get_vocabulary: VocabularySource,
     ) -> None:
+        self._get_vocabulary = get_vocabulary
         self._backend = backend
         self._authenticator = authenticator
         self._parser = parser
@@ -213,18 +262,37 @@ class EstimateHandlers:
                 sum(map(len, canonical.definitions)),
                 partial(forecast_request, canonical, len(sites), schema),
             )
+            site_refusals = await self._find_site_refusals(command, canonical, network_id)
             machine = self._backend.machine
             if not machine.admission.checks.is_stale(
                 command, machine.admission.checks.resolve_network(command)
             ):
                 estimate = create_estimate(
-                    machine, command, canonical.statistic_ids, forecasts, canonical.order_columns
+                    machine, command, canonical.statistic_ids, forecasts, site_refusals
                 )
                 estimate["more_precise"] = await self._find_precise_answer(
                     caller.name, canonical, bytes.fromhex(estimate["snapshot"]), estimate["saved"]
                 )
                 return create_json_response(estimate)
         raise Problem("unavailable", "the dataset's schema or roster changed during the request")
+
+    async def _find_site_refusals(
+        self, command: Admit, canonical: CanonicalRequest, network_id: bytes
+    ) -> dict[str, Refusal]:
+        """Return the refusals that depend on a site's schema or vocabulary."""
+        machine, definitions = self._backend.machine, command.definitions
+        if machine.archive.get_network(network_id).record.dataset != command.dataset:
+            return {}
+        refusals = _find_column_refusals(machine, canonical, network_id)
+        if not any(map(has_events, definitions)):
+            return refusals
+        for binding, sites in _group_sites_by_binding(machine, command, network_id).items():
+            job = partial(forecast_binding_error, definitions, *binding, self._get_vocabulary)
+            if detail := await self._queues.run_job(
+                command.analyst, sum(map(len, definitions)), job
+            ):
+                refusals = dict.fromkeys(sites, Refusal("site_policy", detail)) | refusals
+        return refusals
 
     async def _find_precise_answer(
         self, analyst: str, request: CanonicalRequest, network_id: bytes, is_saved: bool
