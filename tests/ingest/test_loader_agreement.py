@@ -70,7 +70,7 @@ def load_query(export, **options):
 
 def load_vocabulary(export):
     (export.directory / "concept_ancestor.csv").write_text(
-        "ancestor_concept_id,descendant_concept_id\n1,2\n"
+        f"ancestor_concept_id,descendant_concept_id\n1,{export.rows[0][ID_INDEX]}\n"
     )
     options = LoadOptions(threads=1)
     return build_vocabulary(export.directory, export.directory.with_suffix(".out"), options).digest

@@ -30,6 +30,11 @@ PROVIDER = {"provider": "provider_id,specialty_concept_id\n7,38004446\n"}
 LONG_PROCEDURE = {
     "procedure_occurrence": TEXTS["procedure_occurrence"].replace(",,", ",2010-01-11,")
 }
+# The only visit of person 1 is dropped, and so is an event that has a lower id.
+INVALID_VISITS = {
+    "visit_occurrence": TEXTS["visit_occurrence"].replace("2010-01-02", "2009-01-02"),
+    "drug_exposure": TEXTS["drug_exposure"] + "1,5,1910-01-01,,,0,0,,,,,2\n",
+}
 
 
 def write_export(directory, texts=None, **options):
@@ -55,6 +60,7 @@ def format_exposure(end="", visit_id="3", start="2010-01-01"):
     [
         ({}, {}, "99931b856bc322af7c80984cab5a85cc"),
         (PROVIDER, {}, "f076a65fb5548b8d5f13e1a932633b6b"),
+        (INVALID_VISITS, {"invalid_events": "drop"}, "5693261173d472e1da1d8633799aa37d"),
         (LONG_PROCEDURE, {"has_first_omop_ends": True}, "99931b856bc322af7c80984cab5a85cc"),
     ],
 )

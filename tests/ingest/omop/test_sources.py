@@ -53,17 +53,14 @@ def test_export_gives_the_reference_events(tmp_path, tmp_path_factory, suffix):
         {name.title().replace("_", ""): {"CodesetId": 1}} for name in CDM_TABLES
     ]
     with generate_database(definition, 40, 0) as connection:
-        for name, table in CDM_TABLES.items():
-            if end := table.sources.get("end"):
-                connection.execute(f"DELETE FROM {name} WHERE {end} < {table.sources['start']}")
         for name in read_cdm_fields():
             connection.execute(f"COPY {name} TO '{tmp_path}/{name.upper()}.{suffix}'")
         patients = read_patients(connection, SCHEMA)
     expected = Counter()
     for person_id, patient in patients.items():
         events = [(name, event) for name in CDM_TABLES for event in patient[name]]
-        events = [(name, event) for name, event in events if event["end"] >= event["start"]]
         visit_ids = sorted({event["visit"] for _, event in events} - {None})
+        events = [(name, event) for name, event in events if event["end"] >= event["start"]]
         for name, event in events:
             if event["visit"] is not None:
                 event["visit"] = visit_ids.index(event["visit"])

@@ -160,7 +160,8 @@ def _finish_partition(
     """Return the number of patients thinned, and the failed checks."""
     columns = {name: table.take_unsorted_columns(index) for name, table in tables.items()}
     null_ordinals = {name: table.visit_null_ordinals for name, table in tables.items()}
-    violations = resolve_visits(columns, null_ordinals)
+    dropped = {f"{name}#dropped": it.take_dropped_columns(index) for name, it in tables.items()}
+    violations = resolve_visits(columns | dropped, null_ordinals)
     records = {name: table.sort_columns(columns.pop(name)) for name, table in tables.items()}
     thinned_count, excess_violations = limit_events(schema, records, patient_count)
     violations += excess_violations + find_overlaps(schema, records)

@@ -19,7 +19,7 @@ from stickystats.ingest.events.partitions import (
     Partitioning,
     partition_batch,
 )
-from stickystats.ingest.events.patients import PatientIndex
+from stickystats.ingest.events.patients import NO_POSITION, PatientIndex
 from stickystats.ingest.events.shared_events import EventSketches
 from stickystats.ingest.events.visits import ID_FIELD
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
@@ -60,6 +60,7 @@ class _Result:
     invalid_counts: dict[str, int] = field(default_factory=dict)
     code_counts: dict[str, Array] = field(default_factory=dict)
     batch: pa.Array | None = None  # None if a column is missing or unreadable.
+    dropped_batch: pa.Array | None = None
 
 
 class TableReader:
@@ -87,6 +88,10 @@ class TableReader:
         id_fields = [(name, np.int64) for name in self._id_fields]
         dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields])
         self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
+        # A dropped event's visit keeps its rank, and a dropped visit gives its code to its events.
+        self.dropped_files = PartitionFiles(
+            directory / "dropped", dtype, partitioning.partition_count
+        )
         self.row_count = 0  # Including invalid events.
         self.problems = ProblemLog()  # Those that stop the load in any case.
         self.invalid_events = ProblemLog()
@@ -120,6 +125,8 @@ class TableReader:
             if result.batch is not None:
                 pending.append(result.batch)
                 pending_bytes += result.batch.nbytes
+            if result.dropped_batch is not None:
+                self.dropped_files.append_batches([result.dropped_batch], options.threads)
             if pending_bytes >= get_buffer_bytes(options):
                 self._write_batches(pending)
                 pending_bytes = 0
@@ -222,6 +229,12 @@ class TableReader:
             return result
         columns |= {name: batch.table[name].to_numpy() for name in self._id_fields}
         if not is_valid.all():
+            if self._id_fields and self._options.invalid_events == "drop":
+                rows = np.flatnonzero(~is_valid & (columns[self._schema.key] != NO_POSITION))
+                dropped = {name: array.take(rows) for name, array in columns.items()}
+                result.dropped_batch = partition_batch(
+                    dropped.pop(self._schema.key), dropped, self.files.dtype, self._partitioning
+                )
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)

@@ -13,7 +13,7 @@ from stickystats.ingest.events.partitions import (
     pack_records,
 )
 from stickystats.ingest.events.reading import TableReader
-from stickystats.ingest.events.visits import CODE_COLUMN
+from stickystats.ingest.events.visits import CODE_COLUMN, CODE_FIELD
 from stickystats.query.schema.model import Column
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.build.output import Array
@@ -34,7 +34,9 @@ class SortedEventTable:
         self.partition_rows = partitioning.partition_rows
         self.vocabularies: dict[str, list[str]] = {}
         self.code_counts: dict[str, dict[str, int]] = {}  # Events per code, before thinning.
-        self._unsorted_files = reader.files
+        self._unsorted_files, self._dropped_files = reader.files, reader.dropped_files
+        self._has_visit_ids = reader.visit_columns is not None
+        self._is_visit_table = self._has_visit_ids and reader is visit_reader
         self._ordinals_by_id: dict[str, Array] = {}
         for name in reader.dictionaries:
             self.code_counts[name], self._ordinals_by_id[name] = _sort_codes(reader, name)
@@ -43,8 +45,11 @@ class SortedEventTable:
             it for it in reader.table.columns if it.name in (reader.visit_columns or ())
         ]
         self._is_visit_code_used: Array | None = None  # By ordinal among the visits' codes.
-        if visit_reader and CODE_COLUMN in (reader.visit_columns or ()):
-            self.vocabularies[CODE_COLUMN] = list(_sort_codes(visit_reader, "code")[0])
+        visit_codes = visit_reader.dictionaries.get("code") if visit_reader else None
+        ids = visit_codes.ids if visit_codes and self._has_visit_ids else {}
+        self._visit_ordinals_by_id = _rank_codes(ids, sorted(ids))
+        if CODE_COLUMN in (reader.visit_columns or ()):
+            self.vocabularies[CODE_COLUMN] = sorted(ids)
             self._is_visit_code_used = np.zeros(len(self.vocabularies[CODE_COLUMN]) + 1, np.bool_)
         self.visit_null_ordinals = {it.name: self.get_null_ordinal(it) for it in visit_columns}
         self.files = PartitionFiles(directory, self._build_dtype(), partitioning.partition_count)
@@ -60,13 +65,25 @@ class SortedEventTable:
 
     def take_unsorted_columns(self, index: int) -> dict[str, Array]:
         """Return the partition's ordinals, and delete its unsorted file."""
-        records = self._unsorted_files.read_records(index)
-        self._unsorted_files.delete_partition(index)
+        return self._take_columns(self._unsorted_files, index)
+
+    def take_dropped_columns(self, index: int) -> dict[str, Array]:
+        """As `take_unsorted_columns`, for the dropped events that have a visit's id."""
+        return self._take_columns(self._dropped_files, index) if self._has_visit_ids else {}
+
+    def _take_columns(self, files: PartitionFiles, index: int) -> dict[str, Array]:
+        records = files.read_records(index)
+        if len(records):
+            files.delete_partition(index)
         ordinals = self._ordinals_by_id
-        return {
+        columns = {
             name: ordinals[name].take(records[name]) if name in ordinals else records[name].copy()
             for name in records.dtype.names or ()
         }
+        if self._is_visit_table:
+            code_ids = records["code"] if "code" in ordinals else np.zeros(len(records), np.uint8)
+            columns[CODE_FIELD] = self._visit_ordinals_by_id.take(code_ids)
+        return columns
 
     def sort_columns(self, columns: dict[str, Array]) -> Array:
         """Return sorted records."""
@@ -120,6 +137,11 @@ def _sort_codes(reader: TableReader, name: str) -> tuple[dict[str, int], Array]:
     ids, counts = reader.dictionaries[name].ids, reader.code_counts[name].tolist()
     counts += [0] * (len(ids) + 1 - len(counts))
     codes = sorted(code for code in ids if counts[ids[code]])
-    ordinals = np.full(len(counts), len(codes), np.min_scalar_type(len(codes)))
+    return {code: counts[ids[code]] for code in codes}, _rank_codes(ids, codes)
+
+
+def _rank_codes(ids: dict[str, int], codes: list[str]) -> Array:
+    """Return, per id, the index of its code in `codes`, or the null ordinal."""
+    ordinals = np.full(len(ids) + 1, len(codes), np.min_scalar_type(len(codes)))
     ordinals[[ids[code] for code in codes]] = np.arange(len(codes))
-    return {code: counts[ids[code]] for code in codes}, ordinals
+    return ordinals

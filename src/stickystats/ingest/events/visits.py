@@ -15,6 +15,8 @@ from stickystats.store.build.output import Array
 
 VISIT_TABLE = "visit_occurrence"
 ID_FIELD = "#visit_id"  # As int64. A source has it instead of RANK_COLUMN and CODE_COLUMN.
+# Only the visits have it: the ordinal of their `code` in the vocabulary of CODE_COLUMN.
+CODE_FIELD = "#visit_code"
 RANK_COLUMN, CODE_COLUMN = "visit", "visit_code"
 REPEATED_VISIT = f"has a visit_occurrence_id in several rows of the table {VISIT_TABLE}"
 TOO_MANY_VISITS = "has too many visits"
@@ -38,18 +40,20 @@ def resolve_visits(
     stops = np.cumsum([len(columns[POSITION_FIELD]) for columns in tables.values()])
     numbers_by_table = dict(zip(tables, np.split(numbers, stops[:-1]), strict=True))
     violations: dict[str, Violation] = {}  # By kind.
-    if VISIT_TABLE in tables:
-        counts = np.bincount(numbers_by_table[VISIT_TABLE], minlength=len(ranks) + 1)[:-1]
+    if names := [name for name in tables if CODE_FIELD in tables[name]]:
+        visit_numbers = np.concatenate([numbers_by_table[name] for name in names])
+        visit_codes = np.concatenate([tables[name].pop(CODE_FIELD) for name in names])
+        counts = np.bincount(visit_numbers, minlength=len(ranks) + 1)[:-1]
         if len(repeated := np.flatnonzero(counts > 1)):
             detail = f"{ids[visit_rows[repeated[0]]]}; export each visit once"
             violations[REPEATED_VISIT] = _build_violation(
                 REPEATED_VISIT, visit_positions[repeated], detail
             )
     for name, columns in tables.items():
-        for column_name, null in null_ordinals[name].items():
+        for column_name, null in null_ordinals.get(name, {}).items():
             ordinals = np.full(len(ranks) + 1, null, np.min_scalar_type(null))
             if column_name == CODE_COLUMN:
-                ordinals[numbers_by_table[VISIT_TABLE]] = tables[VISIT_TABLE]["code"]
+                ordinals[visit_numbers] = visit_codes
                 ordinals[-1] = null
             elif ranks.max(initial=0) < null:
                 ordinals[:-1] = ranks
