@@ -3,13 +3,14 @@
 import json
 from decimal import Decimal
 from math import inf, nan
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
 import pytest
 from typer.testing import CliRunner
 
-from stickystats import Cases, Client, Count, Histogram
+from stickystats import Cases, Client, Codes, Count, Edges, Histogram
 from stickystats.cli.main import create_app
 from stickystats.client.connections import ConnectionPool
 from stickystats.client.errors import ConfigurationError, InvalidRequest
@@ -142,3 +143,25 @@ def test_null_axes_stay_null():
 def test_repeated_value_is_a_usage_error(line, message):
     result = CliRunner().invoke(create_app(line.split()[0]), line.split())
     assert result.exit_code == 2 and message in result.output
+
+
+def test_set_is_sent_in_one_order(client):
+    codes = [f"{number:03}" for number in range(30)]
+    with pytest.raises(RequestSent) as sent:
+        client.histogram("patients", [Codes("drug", set(codes)), Edges("age", {100, 9, 18})], rho=1)
+    code_axis, age_axis = sent.value.args[0]["statistics"][0]["by"]
+    assert (code_axis["values"], age_axis["edges"]) == (codes, [9, 18, 100])
+
+
+@pytest.mark.parametrize("where", ["age >= 65) OR (smoker", "TRUE) OR (note = '(' "])
+def test_filter_cannot_escape_its_cohort(client, where):
+    cohort = {"define": {"cohort": "first(drugs)"}}
+    with pytest.raises(InvalidRequest, match="where: "):
+        client.count("patients", where=where, cohort=cohort, rho=1)
+
+
+def test_code_search_omits_an_absent_argument(client, monkeypatch):
+    monkeypatch.setattr(ConnectionPool, "send_request", send := Mock(side_effect=RequestSent))
+    with pytest.raises(RequestSent):
+        client.search_codes("patients", "diabetes", system=None, domain=None)
+    assert "None" not in send.call_args.args[1]

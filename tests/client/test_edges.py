@@ -101,3 +101,21 @@ def test_scale_is_fetched_once_and_only_for_a_fractional_float(client):
 
 def test_unknown_column_is_left_to_the_server(client):
     assert send_edges(client, [0.5, 2], "height") == [0.5, 2]
+
+
+def test_ambiguous_edge_of_a_defined_value_is_refused(client):
+    with pytest.raises(InvalidRequest, match="of column 'change' is ambiguous"):
+        send_edges(client, np.arange(-3, 3.1, 0.2), "change")
+    edges = [-0.001, 0.1 + 0.2, 1 / 3]
+    assert send_edges(client, edges, "change") == [-0.001, 0.3, 0.3333333333333]
+
+
+@pytest.mark.parametrize("unit", ["D", "ns"])
+def test_duration_is_not_sent_as_a_count_of_its_unit(client, unit):
+    with pytest.raises(InvalidRequest, match="not the duration"):
+        send_edges(client, np.array([0, 30], "timedelta64[D]").astype(f"timedelta64[{unit}]"))
+
+
+def test_time_is_sent_alike_in_every_unit(client):
+    days = np.array(["2020-01-01", "2021-01-01"], "datetime64[D]")
+    assert send_edges(client, days.astype("M8[ns]")) == send_edges(client, days.astype("M8[s]"))

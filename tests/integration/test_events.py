@@ -149,6 +149,23 @@ def test_reworded_and_saved_requests_are_free_repeats(network, client):
     assert totals["estimate"] == repeat.statistics[0].get_totals(by="case")["estimate"]
 
 
+def test_generated_name_has_one_meaning_and_is_defined_in_each_output(network, client):
+    axes = (["bled"], ["is_diagnosed"], ["bled", "is_diagnosed"])
+    statistics = [{"kind": "histogram", "by": by, "rho": "0.31"} for by in axes]
+    release = Release(client.release("clinical", statistics, **STUDY).document)
+    first, second, both = (set(result.axis_names) for result in release.statistics)
+    assert first != second and both == first | second
+    assert len(release.statistics[0].legend) < len(release.statistics[2].legend)
+    name = release.statistics[0].axis_names[0]
+    for arguments in (
+        ("show", release.id, "--csv"),
+        ("derive", "proportions", release.id, name, "--statistic", 0),
+        ("derive", "proportions", release.id, name, "--statistic", 0, "--csv"),
+    ):
+        result = run_analyst_command(network, *arguments)
+        assert f"{name} = " in result.stdout + result.stderr
+
+
 def test_release_has_the_names_of_its_request_or_generated_ones(network, client, tmp_path):
     fields = STATISTICS[0] | {"by": [{"column": "bled"}], "rho": "0.3"}
     request_path = tmp_path / "request.json"

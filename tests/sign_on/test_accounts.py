@@ -250,3 +250,16 @@ def test_session_overrides_the_token_even_after_it_expires(network, provider, co
     assert "has expired" in run_command("analyst", "show", check=False).stderr
     run_command("logout")
     assert Client.from_config().get_analyst().name == "admin"
+
+
+def test_session_does_not_yield_to_the_token_when_urls_change(network, provider, config_path):
+    urls = list(network.urls.values())
+    config_path.write_text(tomli_w.dumps({"urls": urls[:2], "token": network.token}))
+    assert run_login(provider, subject=provider.set_user("device"))[0] == 0
+    config_path.write_text(tomli_w.dumps({"urls": urls[:1], "token": network.token}))
+    assert Client.from_config().get_analyst().name == "device"
+    config_path.write_text(tomli_w.dumps({"urls": urls, "token": network.token}))
+    with pytest.raises(Unauthenticated, match="is for other `urls`"):
+        Client.from_config()
+    run_command("logout")
+    assert Client.from_config().get_analyst().name == "admin"

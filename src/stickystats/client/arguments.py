@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from decimal import Decimal
 from numbers import Real
 from typing import Any
 
@@ -25,6 +26,19 @@ def _convert_numpy_float(name: str, value: Any) -> float:
     return number
 
 
+def _convert_numpy_scalar(name: str, value: Any) -> Any:
+    """`tolist` returns a duration or a time of a fine unit as a bare count of that unit."""
+    if value.dtype.kind == "m":
+        raise InvalidRequest(f"{name} must be a number, such as of days, not the duration {value}")
+    if value.dtype.kind == "M" and isinstance(value.tolist(), int):
+        value = value.astype("datetime64[us]")
+    return _convert_numpy_float(name, value) if value.dtype.kind == "f" else value.tolist()
+
+
+def _get_sort_key(item: object) -> tuple[bool, Any]:
+    return (False, item) if isinstance(item, Real | Decimal) else (True, str(item))
+
+
 def convert_argument(name: str, value: Any) -> Any:
     """Return `value` as JSON values. The encoder would write NaN as null, which means absent."""
     if value is None or type(value) in (str, int, bool):
@@ -38,9 +52,11 @@ def convert_argument(name: str, value: Any) -> Any:
         return {str(key): convert_argument(f"{name}.{key}", item) for key, item in value.items()}
     if getattr(value, "ndim", 0) > 0:
         return convert_argument(name, list(value.__array__()))  # Its items keep their dtype.
-    if isinstance(value, set | frozenset) and name.endswith(".cases") and len(value) > 1:
-        raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
-    if isinstance(value, list | tuple | range | set | frozenset):
+    if isinstance(value, set | frozenset):
+        if name.endswith(".cases") and len(value) > 1:
+            raise InvalidRequest(f"{name} must be a list, not a set: the order of cases matters")
+        value = sorted(value, key=_get_sort_key)  # A set's own order differs between processes.
+    if isinstance(value, list | tuple | range):
         return [convert_argument(f"{name}[{index}]", item) for index, item in enumerate(value)]
     if isinstance(value, bytes | bytearray | memoryview):  # The encoder would write base64.
         raise InvalidRequest(f"{name} must not have type {type(value).__name__}")
@@ -49,8 +65,7 @@ def convert_argument(name: str, value: Any) -> Any:
             raise InvalidRequest(f"{name} must not be {value}")
         if not hasattr(value, "dtype"):
             return msgspec.to_builtins(value)
-        scalar = _convert_numpy_float(name, value) if value.dtype.kind == "f" else value.tolist()
-        return msgspec.to_builtins(scalar)
+        return msgspec.to_builtins(_convert_numpy_scalar(name, value))
     except (TypeError, ValueError, ArithmeticError):
         raise InvalidRequest(f"{name} must not have type {type(value).__name__}") from None
 

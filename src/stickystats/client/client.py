@@ -340,8 +340,9 @@ class Client:
         counts = Counter(concept.code for concept in concepts)
         return {concept.code: concept.name for concept in concepts if counts[concept.code] == 1}
 
-    def _list_concepts(self, dataset: str, **parameters: str | int) -> list[Concept]:
-        path = f"{_build_path('datasets', dataset)}/codes?{urlencode(parameters)}"
+    def _list_concepts(self, dataset: str, **parameters: str | int | None) -> list[Concept]:
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        path = f"{_build_path('datasets', dataset)}/codes?{query}"
         result = self._call_api("GET", path, ConceptList)
         if not result.has_vocabulary:
             raise ValueError(f"dataset {dataset!r} has no vocabulary")

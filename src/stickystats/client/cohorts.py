@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, NotRequired, TypedDict
 
 from stickystats.client.arguments import convert_argument
-from stickystats.client.errors import InvalidRequest
+from stickystats.client.errors import InvalidRequest, TooLarge
 from stickystats.protocol.library import NamedCodeSet, NamedCohort
 
 COHORT_FILTER = "exists(cohort)"
@@ -107,6 +107,19 @@ def merge_definitions(*parts: Mapping[str, Any]) -> dict[str, dict[str, Any]]:
     return merged
 
 
+def _check_filter(where: str) -> None:
+    """Only a whole expression keeps its meaning in parentheses, unlike `a) OR (b`."""
+    from stickystats.query import errors
+    from stickystats.query.events.parser import parse_expression
+
+    try:
+        parse_expression(where)
+    except errors.TooLarge as error:
+        raise TooLarge(f"where: {error}") from None
+    except errors.InvalidRequest as error:
+        raise InvalidRequest(f"where: {error}") from None
+
+
 def add_definitions(request: dict[str, Any], options: EventOptions) -> None:
     """Add `options` to `request`, whose statistics are already JSON values."""
     if unknown_names := options.keys() - EventOptions.__annotations__.keys():
@@ -116,6 +129,7 @@ def add_definitions(request: dict[str, Any], options: EventOptions) -> None:
     for fields in () if source is None else request["statistics"]:
         match fields:
             case {"where": str(where)}:
+                _check_filter(where)
                 fields["where"] = f"({where}) AND {COHORT_FILTER}"
             case dict() if fields.get("where") is None:
                 fields["where"] = COHORT_FILTER

@@ -34,6 +34,8 @@ class TableData:
     subset: str = ""
     time_label_index: int | None = None  # Set for a curve: the index in `labels` of its times.
     code_names: Mapping[str, Mapping[Value, str]] | None = None  # By label column and code.
+    sampling_assumption: str = ""  # On which the sampling error rests, besides independent rows.
+    legend: Sequence[str] = ()  # The definition of each generated name.
 
     @property
     def header(self) -> list[str]:
@@ -44,7 +46,8 @@ class TableData:
     @property
     def interval_note(self) -> str:
         if self.includes_sampling_error:
-            return "95% intervals for noise and sampling error"
+            assumption = self.sampling_assumption and f", assuming {self.sampling_assumption}"
+            return f"95% intervals for noise and sampling error{assumption}"
         return "95% intervals for noise only, without sampling error"
 
     def get_heading(self, max_length: int = MAX_HEADING_LENGTH) -> list[str]:

@@ -20,6 +20,7 @@ class Session(msgspec.Struct, frozen=True):
     role: str
     token: str
     expires_at: Annotated[datetime, msgspec.Meta(tz=True)]
+    urls: list[str] = []  # Those of client.toml at the sign-in. No other may get the token.
 
 
 class _Fields(msgspec.Struct):
@@ -45,8 +46,7 @@ class Configuration:
         self.ca_file = self.path.parent / fields.ca_file if fields.ca_file else None
         self.proxy = fields.proxy
         self._token = fields.token
-        # Per user, since users can share a client.toml. Other `urls` must not get the token.
-        key = msgspec.json.encode([os.fsencode(self.path.resolve()), sorted(self.urls)])
+        key = os.fsencode(self.path.resolve())  # Per user, since users can share a client.toml.
         state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         self.session_path = Path(state_directory, "stickystats/sessions", sha256(key).hexdigest())
 
@@ -62,11 +62,15 @@ class Configuration:
     def select_token(self) -> tuple[str, bool]:
         """Return the token, and whether it is a session's.
 
-        An expired session is an error. Using the file's token instead would charge another quota.
+        An unusable session is an error. Using the file's token instead would charge another quota.
         """
         if (session := self.read_session()) is not None:
-            if session.expires_at <= datetime.now(UTC):
-                detail = f"the session of {session.name!r} has expired; {LOGIN_ADVICE}"
+            has_new_url = not set(self.urls) <= set(session.urls)
+            if has_new_url or session.expires_at <= datetime.now(UTC):
+                cause = (
+                    f"is for other `urls` than {self.path} has" if has_new_url else "has expired"
+                )
+                detail = f"the session of {session.name!r} {cause}; {LOGIN_ADVICE}"
                 suffix = ", or `stickystats logout` to use the token" if self._token else ""
                 raise Unauthenticated(detail + suffix)
             return session.token, True

@@ -18,6 +18,8 @@ from stickystats.query.schema.units import format_units
 _RELATIVE_PRECISION = Fraction(1, 10**13)
 # In units of the scale. A smaller excess over a value may be an accumulated rounding error.
 _MIN_DELIBERATE_OFFSET = Fraction(1, 100)
+# For the check of a defined value's edge. An excess under 1e-8 over a shorter decimal is ambiguous.
+_ASSUMED_SCALE = 6
 
 
 class ColumnScales:
@@ -41,9 +43,11 @@ def is_fractional_float(edge: object) -> bool:
     return isinstance(edge, float) and not edge.is_integer()
 
 
-def remove_rounding_error(edge: object) -> object:
-    """Round a float edge of unknown scale to the digits of `_RELATIVE_PRECISION`."""
-    return float(f"{edge:.13g}") if is_fractional_float(edge) else edge
+def remove_rounding_error(column: str, edge: float) -> float:
+    """Round an edge of unknown scale to `_RELATIVE_PRECISION`. Raises InvalidRequest."""
+    edge = float(f"{edge:.13g}")
+    convert_float_edge(column, edge, _ASSUMED_SCALE)
+    return edge
 
 
 def convert_float_edge(column: str, edge: float, scale: int) -> msgspec.Raw:

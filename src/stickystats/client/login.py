@@ -36,7 +36,7 @@ def log_in(config: Configuration, show_code: Callable[[DeviceAuthorization], Non
     response = _send_call(config, None, "POST", "/v1/sign-on/devices")
     authorization = msgspec.json.decode(response.body, type=DeviceAuthorization)
     show_code(authorization)
-    session = _poll_session(config, authorization)
+    session = msgspec.structs.replace(_poll_session(config, authorization), urls=config.urls)
     with suppress(ConfigurationError, Unavailable):  # The previous session then expires by itself.
         _close_session(config, config.read_session())
     with tempfile.NamedTemporaryFile(dir=config.session_path.parent, delete=False) as file:
@@ -74,7 +74,8 @@ def _poll_session(config: Configuration, authorization: DeviceAuthorization) -> 
 
 
 def _close_session(config: Configuration, session: Session | None) -> None:
-    if session is not None:
+    """A session whose `urls` have changed is not sent anywhere, and expires by itself."""
+    if session is not None and set(config.urls) <= set(session.urls):
         with suppress(Unauthenticated):  # It has already ended.
             _send_call(config, session.token, "DELETE", "/v1/sessions/current")
 

@@ -4,6 +4,7 @@ Equivalent requests share one document, so it names each defined value by a dige
 the names of the request that returned it, or else generated names with their definitions.
 """
 
+from collections.abc import Sequence
 from string import ascii_lowercase
 from typing import Any, NamedTuple
 
@@ -13,6 +14,8 @@ from stickystats.client.axes import EncodedResult, ResultAxis
 from stickystats.client.columns import make_unique
 
 CASES_AXIS_NAME = "case"
+# The order of cases axes is not the request's, so a name from the request must not match one.
+_GENERATED_CASE_NAMES = [f"{CASES_AXIS_NAME}_{letter}" for letter in ascii_lowercase]
 
 
 class RequestedStatistic(NamedTuple):
@@ -49,27 +52,37 @@ def match_statistics(body: bytes, header: str | None) -> list[RequestedStatistic
     return list(map(RequestedStatistic, statistics, orders))
 
 
-def get_result_names(encoded: EncodedResult, requested: RequestedStatistic | None) -> ResultNames:
-    outline = msgspec.json.decode(encoded.definition, type=_Outline)
-    if requested and len(requested.axis_indexes) == len(encoded.axes):
-        return _get_requested_names(encoded.axes, outline, requested)
-    # The order of cases axes is not the request's, so a name from the request must not match one.
-    case_names = [f"{CASES_AXIS_NAME}_{letter}" for letter in ascii_lowercase]
-    if not outline.events:
-        axis_names = _list_axis_names(encoded.axes, case_names)
-        return ResultNames(
-            encoded.axes, axis_names, outline.column, None, [], outline.list_code_axes()
-        )
-    from stickystats.query.statistics import description  # It imports NumPy.
-    from stickystats.query.statistics.codec import decode_statistic
+def list_result_names(
+    results: Sequence[EncodedResult], requested: Sequence[RequestedStatistic]
+) -> list[ResultNames]:
+    """Name the results of one release. A generated name has one meaning in all of them."""
+    names: dict[int, ResultNames] = {}
+    outlines = [msgspec.json.decode(result.definition, type=_Outline) for result in results]
+    for index, (result, outline) in enumerate(zip(results, outlines, strict=True)):
+        if index < len(requested) and len(requested[index].axis_indexes) == len(result.axes):
+            names[index] = _get_requested_names(result.axes, outline, requested[index])
+        elif not outline.events:
+            axis_names = _list_axis_names(result.axes, _GENERATED_CASE_NAMES)
+            fields = (result.axes, axis_names, outline.column, None)
+            names[index] = ResultNames(*fields, [], outline.list_code_axes())
+    if indexes := [index for index in range(len(results)) if index not in names]:
+        from stickystats.query.statistics import description  # It imports NumPy.
+        from stickystats.query.statistics.codec import decode_statistic
 
-    statistic, legend = description.make_readable(decode_statistic(bytes(encoded.definition)))
-    axes = [ResultAxis(axis.labels, axis.column) for axis in description.get_axis_labels(statistic)]
-    column = statistic.measure.column if statistic.measure else None
-    where = description.format_where(statistic)
-    return ResultNames(
-        axes, _list_axis_names(axes, case_names), column, where, legend, outline.list_code_axes()
-    )
+        statistics = [decode_statistic(bytes(results[index].definition)) for index in indexes]
+        readable = description.make_readable(statistics)
+        for index, (statistic, legend) in zip(indexes, readable, strict=True):
+            labels = description.get_axis_labels(statistic)
+            axes = [ResultAxis(axis.labels, axis.column) for axis in labels]
+            names[index] = ResultNames(
+                axes,
+                _list_axis_names(axes, _GENERATED_CASE_NAMES),
+                statistic.measure.column if statistic.measure else None,
+                description.format_where(statistic),
+                legend,
+                outlines[index].list_code_axes(),
+            )
+    return [names[index] for index in range(len(results))]
 
 
 def _get_requested_names(

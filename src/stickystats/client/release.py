@@ -4,7 +4,6 @@ import html
 import os
 from collections.abc import Callable, Sequence
 from functools import cached_property
-from itertools import chain, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
@@ -14,7 +13,7 @@ from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult
 from stickystats.client.columns import Column, Value, make_unique
 from stickystats.client.errors import ConfigurationError, UnsupportedFormat, VerificationFailed
-from stickystats.client.names import RequestedStatistic
+from stickystats.client.names import RequestedStatistic, list_result_names
 from stickystats.client.resources import Verification
 from stickystats.client.result import Estimate, Result
 from stickystats.client.statistics import Output
@@ -115,7 +114,7 @@ class Release:
         self.statistics = [
             Result(result, names, self._source.get_result_loader(index))
             for index, (result, names) in enumerate(
-                zip(fields.statistics, chain(requested, repeat(None)), strict=False)
+                zip(fields.statistics, list_result_names(fields.statistics, requested), strict=True)
             )
         ]
         self._requested = requested
@@ -237,6 +236,9 @@ class Release:
                 Column(own.name, column)
                 for own, column in zip(tables[0].values, values, strict=True)
             ],
+            legend=list(
+                dict.fromkeys(line for result in self.statistics for line in result.legend)
+            ),
         )
 
 

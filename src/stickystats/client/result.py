@@ -11,7 +11,7 @@ import msgspec
 from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult, Grouping, Label, Selection
 from stickystats.client.columns import Column, Value, expand_labels
-from stickystats.client.names import RequestedStatistic, get_result_names
+from stickystats.client.names import ResultNames
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
 from stickystats.query.canonical.predicate import format_predicate
 from stickystats.query.canonical.predicate_codec import Node, PredicateDecoder
@@ -65,11 +65,11 @@ class Result:
     def __init__(
         self,
         encoded: EncodedResult,
-        requested: RequestedStatistic | None = None,
+        names: ResultNames,
         load_with_sites: Callable[[], EncodedResult] | None = None,
     ) -> None:
         self._load_with_sites = load_with_sites
-        self._names = names = get_result_names(encoded, requested)
+        self._names = names
         self._encoded = msgspec.structs.replace(encoded, axes=names.axes)
         self.axes, self.axis_names, self.legend = names.axes, names.axis_names, names.legend
         self.code_names: dict[str, dict[Value, str]] = {}
@@ -327,7 +327,8 @@ class Result:
         if read_flag("per_site", grouping.get("per_site", False)):
             self._check_site_values()
         table = derive(*arguments, grouping)
-        table = replace(table, subset=self._describe_subset(grouping), code_names=self.code_names)
+        subset = "; ".join(filter(None, [*self._describe_edges(), self._describe_subset(grouping)]))
+        table = replace(table, subset=subset, code_names=self.code_names, legend=self.legend)
         if grouping.get("per_site"):
             return replace(table, pooled=derive(*arguments, {**grouping, "per_site": False}))
         return table
@@ -335,6 +336,12 @@ class Result:
     def _check_site_values(self) -> None:
         if not self._encoded_with_sites.sites:
             raise ValueError("the release has pooled output, which holds no site's own values")
+
+    def _describe_edges(self) -> Iterator[str]:
+        """A derived table can lack the labels that show which rows an axis has left out."""
+        for name, axis in zip(self.axis_names, self.definition.get("by", ()), strict=True):
+            if edges := axis.get("edges"):
+                yield f"without {name} outside [{edges[0]}, {edges[-1]})"
 
     def _describe_subset(self, grouping: Grouping) -> str:
         parts = [f"only {name}: {cells}" for name, cells in grouping.get("only", {}).items()]

@@ -3,6 +3,7 @@
 import datetime
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from typing import Any, Literal, NotRequired, TypedDict
 
 import msgspec
@@ -102,13 +103,13 @@ def _convert_axis(axis: Any, find_scale: ScaleFinder) -> Any:
         case str():
             return {"column": axis}
         case {"column": str(column), "edges": list(edges)} if any(map(is_fractional_float, edges)):
-            if (scale := find_scale(column)) is not None:
-                axis["edges"] = [
-                    convert_float_edge(column, edge, scale) if is_fractional_float(edge) else edge
-                    for edge in edges
-                ]
-            else:
-                axis["edges"] = list(map(remove_rounding_error, edges))
+            scale = find_scale(column)
+            convert = (
+                remove_rounding_error if scale is None else partial(convert_float_edge, scale=scale)
+            )
+            axis["edges"] = [
+                convert(column, edge) if is_fractional_float(edge) else edge for edge in edges
+            ]
     return axis
 
 

@@ -61,9 +61,8 @@ class Table(TableData):
     def to_text(self, max_rows: int | None = None) -> str:
         columns = self._format_columns(max_rows)
         table = align_columns(self.header, columns, len(self.labels))
-        return "\n".join(
-            [*map(format_value, self.get_heading()), table, self._describe_rows(max_rows)]
-        )
+        heading, legend = (map(format_value, lines) for lines in (self.get_heading(), self.legend))
+        return "\n".join([*heading, table, self._describe_rows(max_rows), *legend])
 
     def to_html(self, max_rows: int | None = None) -> str:
         def format_row(tag: str, texts: Iterable[str]) -> str:
@@ -75,13 +74,14 @@ class Table(TableData):
             return f"<tr>{''.join(cells)}</tr>"
 
         rows = zip(*self._format_columns(max_rows), strict=True)
+        notes = [self._describe_rows(max_rows), *map(html.escape, self.legend)]
         # The classes keep a notebook from typesetting text between two dollar signs.
         return (
             '<div class="tex2jax_ignore mathjax_ignore">'
             f"<p><b>{'<br>'.join(map(html.escape, self.get_heading()))}</b></p>"
             f"<table><thead>{format_row('th', self.header)}</thead>"
             f"<tbody>{''.join(format_row('td', row) for row in rows)}</tbody></table>"
-            f"<p><small>{self._describe_rows(max_rows)}</small></p></div>"
+            f"<p><small>{'<br>'.join(notes)}</small></p></div>"
         )
 
     def plot(self) -> "Figure":
@@ -100,9 +100,9 @@ class Table(TableData):
         return self.to_html(MAX_PREVIEW_ROWS)
 
     def _get_attributes(self) -> dict[str, object]:
-        return {
-            name: getattr(self, name) for name in ("title", "subset", "includes_sampling_error")
-        }
+        names = ["title", "subset", "includes_sampling_error"]
+        names += [name for name in ("sampling_assumption", "legend") if getattr(self, name)]
+        return {name: getattr(self, name) for name in names}
 
     def _get_columns(self) -> list[Sequence[Value]]:
         return [column.values for column in (*self.labels, *self.values)]

@@ -91,6 +91,14 @@ def estimate_stratified_ratios(
             (first_weights**2 * first.events * first_rest).sum(axis=1) / ratio
             + (second_weights**2 * second.events * second_rest).sum(axis=1) * ratio,
         )
+        if is_proportion:
+            # The strata's sizes are a sample too, which matters if their ratios differ.
+            gradients = jacobians[:, 0] - ratio[:, None] * jacobians[:, 1]
+            for (by_events, by_bases), rest, item in zip(
+                gradients, (first_rest, second_rest), (first, second), strict=True
+            ):
+                variances = np.maximum(item.bases, 0.0) * ((1 - rest) * by_events + by_bases) ** 2
+                slope += np.nan_to_num(variances.sum(axis=1) / ratio)
         weighted_base = (first_weights * first.bases).sum(axis=1)
         numerator_step, denominator_step = (
             CONTINUITY_CORRECTION * np.abs(weighted_base / (item.bases * is_included).sum(axis=1))
@@ -168,6 +176,14 @@ def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estim
         sizes = np.fmax(np.minimum(sizes, exposed[:, :1]), survivors / estimate)
         _, low, high = estimate_proportions(estimate * sizes, sizes, 0.0, 0.0, True)
         below, above = np.hypot(below, estimate - low), np.hypot(above, high - estimate)
+        # Only the bin of a censoring is known. These curves have it at the start and at the end.
+        censored = np.maximum(exits - events, 0.0)[:, :-1]
+        earliest, latest = (
+            np.cumprod(np.clip(1 - events[:, :-1] / np.maximum(counts, 1e-9), 0.0, 1.0), axis=1)
+            for counts in (exposed - censored / 2, exposed + censored / 2)
+        )
+        below += np.maximum(estimate - earliest, 0.0)
+        above += np.maximum(latest - estimate, 0.0)
     low, high = (np.insert(curve, 0, 1.0, axis=1) for curve in (estimate - below, estimate + above))
     last_high = np.take_along_axis(high, np.isfinite(high).sum(axis=1, keepdims=True) - 1, axis=1)
     ratio_bounds = np.insert(np.where(np.isnan(survival), ratio_bounds, 1.0), 0, 1.0, axis=1)

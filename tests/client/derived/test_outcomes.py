@@ -4,10 +4,17 @@ import numpy as np
 import pytest
 from matplotlib import pyplot
 
+from stickystats.query.schema.model import parse_schema
 from tests.support.results import EXACT, OUTCOME_SCHEMA, create_result, sum_moments
 
 BATCH = {"column": "batch", "edges": [0, 1, 2]}
 EXPOSED, OUTCOME, EVENT = {"column": "exposed"}, {"column": "outcome"}, ("outcome", True)
+NULLABLE_SCHEMA = parse_schema("""
+dataset = "trials"
+key = "id"
+columns.age = { type = "integer", min = 0, max = 100, nullable = true }
+columns.outcome = { type = "boolean" }
+""")
 GROUPS = ("exposed", True, False)
 # By site, batch, exposure and outcome.
 COUNTS = np.random.default_rng(0).integers(500, 20_000, (3, 2, 2, 2))
@@ -88,7 +95,9 @@ def test_life_table(histogram):
     assert table["estimate"] == pytest.approx([1, 0.9, 0.72, 1, 1, 0.5])
     assert table["at_risk"] == [10_000, 7100, 5500, 1000, 1000, 500]
     greenwood_margin = 1.96 * 0.72 * np.sqrt(900 / 9000 / 8100 + 1400 / 7000 / 5600)
-    assert table["high"][2] - table["low"][2] == pytest.approx(2 * greenwood_margin, rel=0.02)
+    censoring_range = (1 - 900 / 10_000) * (1 - 1400 / 7100) - (1 - 900 / 8000) * (1 - 1400 / 6900)
+    expected_width = 2 * greenwood_margin + censoring_range
+    assert table["high"][2] - table["low"][2] == pytest.approx(expected_width, rel=0.01)
 
 
 def test_site_without_rows_has_no_curve(histogram):
@@ -108,6 +117,41 @@ def test_survival_plot_has_one_curve_per_group(histogram):
 def test_survival_refuses_edges_that_can_omit_survivors(histogram):
     with pytest.raises(ValueError, match="last edge of 'days' is 101"):
         histogram.get_survival("days", EVENT)
+
+
+def test_survival_refuses_edges_that_can_omit_early_events():
+    days = {"column": "days", "edges": [30, 60, 100_000]}
+    result = create_exact_result([[0, 10], [50, 0]], kind="histogram", by=[days, OUTCOME])
+    with pytest.raises(ValueError, match="first edge of 'days' is 30"):
+        result.get_survival("days", EVENT)
+
+
+@pytest.mark.parametrize("cost", [EXACT, {"epsilon": "0.1"}], ids=str)
+def test_survival_refuses_null_times_beyond_the_noise(cost):
+    def get_survival(null_count, seed):
+        days = {"column": "age", "edges": [0, 30, 100_000]}
+        fields = {"kind": "histogram", "by": [days, OUTCOME], **cost}
+        counts = [[100, 50], [500, 50], [null_count, 0]]
+        result = create_result(fields, counts, schema=NULLABLE_SCHEMA, seed=seed)
+        return result.get_survival("age", EVENT)
+
+    assert all(len(get_survival(0, seed)) == 2 for seed in range(200))
+    with pytest.raises(ValueError, match="'age' is null in about"):
+        get_survival(900, 0)
+
+
+def test_sampling_error_of_a_rate_names_its_assumption(mean):
+    for is_sampled in (False, True):
+        for table in (
+            mean.get_rates(*EVENT, sampling_error=is_sampled),
+            mean.get_ratio(*GROUPS, rate=EVENT, strata="batch", sampling_error=is_sampled),
+        ):
+            assert ("constant hazard" in str(table)) == is_sampled
+            assert (b"constant hazard" in table.to_json()) == is_sampled
+
+
+def test_table_names_the_edges_that_it_sums_over(mean):
+    assert mean.get_rates("outcome", np.True_).subset == "without batch outside [0, 2)"
 
 
 @pytest.mark.parametrize(

@@ -83,9 +83,16 @@ def derive_totals(source: _Source, output: Output, connection: Connection) -> No
 
 @app.command("attrition")
 @expand_option_groups
-def derive_attrition(source: _Source, output: Output, connection: Connection) -> None:
+def derive_attrition(
+    source: _Source,
+    *,
+    axis: Annotated[str | None, typer.Option(help="The cases axis, if there are several.")] = None,
+    output: Output,
+    connection: Connection,
+) -> None:
     """Read a cases axis as exclusion criteria, and count the rows that remain after each."""
-    output.write_table(source.read_result(connection).get_attrition(**source.get_grouping()))
+    result = source.read_result(connection)
+    output.write_table(result.get_attrition(axis=axis, **source.get_grouping()))
 
 
 @app.command("proportions")

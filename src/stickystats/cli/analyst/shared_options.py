@@ -14,7 +14,7 @@ from stickystats.cli.analyst.request_file import (
     is_request,
 )
 from stickystats.cli.common.client_options import ConfigOption, open_client
-from stickystats.cli.common.messages import print_warning
+from stickystats.cli.common.messages import escape_controls, print_warning
 from stickystats.cli.common.options import CsvOption, JsonOption
 from stickystats.cli.common.output import print_release
 from stickystats.client.errors import import_optional
@@ -52,6 +52,12 @@ class Connection:
             return client.get_release(id_or_path)
 
 
+def _write_csv(table: Table) -> None:
+    table.write_csv(sys.stdout)
+    for line in table.legend:
+        print(escape_controls(line), file=sys.stderr)
+
+
 def is_release_id(text: str) -> bool:
     return re.fullmatch("[0-9a-fA-F]{64}", text) is not None
 
@@ -72,6 +78,8 @@ class Output:
         if self.plot_path is not None:
             if self.plot_path.suffix.lower() not in (".png", ".svg", ".pdf"):
                 raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
+            if not self.plot_path.parent.is_dir():
+                raise typer.BadParameter(f"--plot: {self.plot_path.parent} is not a directory")
             import_optional("matplotlib").use("agg")
 
     def select_view(self, include_sites: bool) -> str:
@@ -83,7 +91,7 @@ class Output:
         if self.as_json:
             sys.stdout.buffer.write(release.document)
         elif self.as_csv:
-            release.to_table(include_sites=release.output == "sites").write_csv(sys.stdout)
+            _write_csv(release.to_table(include_sites=release.output == "sites"))
         else:
             print_release(release, include_sites)
         if release.missing_sites and (self.as_json or self.as_csv):
@@ -97,7 +105,7 @@ class Output:
         if self.as_json:
             print(table.to_json().decode())
         elif self.as_csv:
-            table.write_csv(sys.stdout)
+            _write_csv(table)
             print(table.interval_note, file=sys.stderr)
         else:
             print(table)

@@ -9,8 +9,9 @@ from typing import Annotated
 import typer
 
 from stickystats.cli.common.messages import escape_controls, print_error
-from stickystats.client.client import CONFIG_VARIABLE, Client
+from stickystats.client.client import CONFIG_VARIABLE, Client, print_progress
 from stickystats.client.errors import ApiError, ClientError, Refused, ReleasePending
+from stickystats.client.resources import Pending
 
 EXIT_ERROR = 1
 EXIT_REFUSED = 3
@@ -22,18 +23,35 @@ ConfigOption = Annotated[
 ]
 
 
+def _print_pending_release(error: ReleasePending) -> None:
+    message = f"{error}\nresume with: stickystats show {error.release_id}"
+    message += f"\nor cancel with: stickystats cancel {error.release_id}"
+    print(escape_controls(message), file=sys.stderr)
+
+
 @contextmanager
 def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator[Client]:
     """Yield a client, and turn its exceptions into a message and an exit status."""
+    reports: list[Pending] = []
+
+    def record_progress(pending: Pending) -> None:
+        reports.append(pending)
+        print_progress(pending)
+
     try:
         with Client.from_config(
-            config, timeout_s=timeout_s, retry_timeout_s=RETRY_TIMEOUT_S
+            config,
+            timeout_s=timeout_s,
+            retry_timeout_s=RETRY_TIMEOUT_S,
+            on_progress=record_progress,
         ) as client:
             yield client
+    except KeyboardInterrupt:
+        if reports:
+            _print_pending_release(ReleasePending(reports[-1].id, reports[-1].waiting_for))
+        raise
     except ReleasePending as error:
-        message = f"{error}\nresume with: stickystats show {error.release_id}"
-        message += f"\nor cancel with: stickystats cancel {error.release_id}"
-        print(escape_controls(message), file=sys.stderr)
+        _print_pending_release(error)
         raise typer.Exit(EXIT_PENDING) from None
     except ClientError as error:
         code = f"{error.code}: " if isinstance(error, ApiError) else ""

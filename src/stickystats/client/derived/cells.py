@@ -131,11 +131,11 @@ class Cells:
             label_indexes.update({key: i for i in range(len(labels)) for key in (i, str(i))})
         if None in label_indexes:
             label_indexes.setdefault("null", label_indexes[None])
-        is_single = isinstance(cells, str | int | None)
+        is_single = isinstance(cells, str | int | np.generic | None)
         selectors: Any = [cells] if is_single else cells
         indexes = []
         for selector in selectors:
-            key = str(selector).lower() if isinstance(selector, bool) else selector
+            key = str(selector).lower() if isinstance(selector, bool | np.bool_) else selector
             if key not in label_indexes:
                 raise ValueError(
                     f"axis {name!r} has no cell {selector!r}; its labels start with {labels[:8]}"

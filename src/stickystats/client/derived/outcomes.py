@@ -16,12 +16,15 @@ from stickystats.client.derived.cells import (
     get_group_names,
 )
 from stickystats.client.tables import Table
-from stickystats.privacy import outcomes
+from stickystats.privacy import derived, outcomes
 from stickystats.privacy.intervals import Estimates, FloatArray
 from stickystats.privacy.outcomes import Incidence
 from stickystats.query.statistics.model import EdgesAxis
 
 SITE_STRATUM = "site"
+# A mean releases no spread of the times, on which a rate's sampling error otherwise depends.
+RATE_ASSUMPTION = "a constant hazard or a rare outcome"
+MAX_NULL_TIME_MARGINS = 4.0  # An empty cell's Laplace noise exceeds this in 3 of a million draws.
 
 AxisCells = tuple[str, Selection]
 
@@ -43,7 +46,8 @@ class OutcomeAnalysis(Cells):
         groups, incidence = self._sum_incidence(event, True, grouping)
         rates = outcomes.estimate_rates(incidence, sampling_error).multiply(per)
         title = f"rate of {self._describe_cells(event)}, per {per:,.10g} {name}"
-        return build_table(title, groups, rates, sampling_error)
+        table = build_table(title, groups, rates, sampling_error)
+        return replace(table, sampling_assumption=RATE_ASSUMPTION * sampling_error)
 
     def get_ratio(
         self,
@@ -83,6 +87,8 @@ class OutcomeAnalysis(Cells):
             first, second, rate is None, is_standardized, sampling_error
         )
         table = build_table(f"ratio in {subject}; {names}", groups, estimates, sampling_error)
+        if rate and sampling_error:
+            table = replace(table, sampling_assumption=RATE_ASSUMPTION)
         if not strata:
             return table
         method = "standardized" if is_standardized else "Mantel-Haenszel"
@@ -113,6 +119,13 @@ class OutcomeAnalysis(Cells):
                 f"with a longer time were not counted; request a last edge above {max_time=:g}, or "
                 "pass a lower max_time if no row can exceed it"
             )
+        if axis.edges[0] > 0:
+            raise ValueError(
+                f"the first edge of {axis_name!r} is {convert_units(axis, axis.edges[0])}, so rows "
+                "with a shorter time were not counted; request edges from 0"
+            )
+        if axis.has_null_cell:
+            self._check_null_times(axis_name, grouping)
         title = f"survival without {self._describe_cells(event)}"
         by = get_group_names(grouping)
         groups, (events, exits, noise) = _split_groups(
@@ -126,6 +139,16 @@ class OutcomeAnalysis(Cells):
         counts = convert_values(groups.flatten(np.rint(at_risk)), is_integer=True)
         values = [*table.values, Column("at_risk", counts)]
         return replace(table, values=values, time_label_index=len(by))
+
+    def _check_null_times(self, axis_name: str, grouping: Grouping) -> None:
+        groups = self.sum_groups({"only": {**grouping.get("only", {}), axis_name: None}})
+        counts, noise = derived.convert_to_counts(groups.sums, groups.noise)
+        if counts.item() > MAX_NULL_TIME_MARGINS * noise.get_radius(1) + 0.5:
+            raise ValueError(
+                f"{axis_name!r} is null in about {counts.item():,.0f} rows, which a life table "
+                "cannot use; define it as the end of follow-up for rows without the event, or "
+                f"exclude those rows with `{axis_name} IS NOT NULL`"
+            )
 
     def _get_sum_weights(self, table_kind: str) -> tuple[str, FloatArray]:
         """Return the measured column, and the weights of a cell's integers that sum its values."""

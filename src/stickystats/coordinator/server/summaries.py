@@ -60,7 +60,7 @@ def _shorten_description(text: str) -> str:
 def _create_title(statistic: Statistic) -> str:
     """Return a heading without parameters, such as "Mean of bmi by sex: NOT smoker"."""
     if statistic.events is not None:
-        statistic, _ = make_readable(statistic)
+        [(statistic, _)] = make_readable([statistic])
     title = "Count"
     if statistic.measure is not None:
         title = f"{statistic.kind.capitalize()} of {statistic.measure.column}"

@@ -1,5 +1,7 @@
 """A statistic as text: its description and the labels of its cells. Documents hold the labels."""
 
+import re
+from collections.abc import Sequence
 from itertools import pairwise
 
 import msgspec
@@ -14,8 +16,11 @@ from stickystats.query.statistics.model import (
     ValuesAxis,
     format_clamp,
     format_edges,
+    get_columns,
 )
 from stickystats.query.statistics.naming import name_statistics
+
+_NAME_PATTERN = re.compile(r"\w+")
 
 
 class AxisLabels(msgspec.Struct, frozen=True):
@@ -39,7 +44,7 @@ def format_where(statistic: Statistic) -> str:
 
 def describe_statistic(statistic: Statistic) -> str:
     """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
-    statistic, legend = make_readable(statistic)
+    [(statistic, legend)] = make_readable([statistic])
     parts: list[str] = [statistic.kind]
     if measure := statistic.measure:
         lower, upper = format_clamp(measure)
@@ -53,16 +58,28 @@ def describe_statistic(statistic: Statistic) -> str:
     return " ".join([*parts, "with", "; ".join(legend)] if legend else parts)
 
 
-def make_readable(statistic: Statistic) -> tuple[Statistic, list[str]]:
-    """Return `statistic` with names for its derived columns, and each name as "name = text"."""
+def make_readable(statistics: Sequence[Statistic]) -> list[tuple[Statistic, list[str]]]:
+    """Return each statistic with names for its derived columns, and its names as "name = text".
+
+    A name has one meaning in all of them.
+    """
     try:
-        (named,), code_sets, definitions = name_statistics([statistic])
+        renamed, code_sets, definitions = name_statistics(statistics)
     except InvalidRequest as error:  # An audit trail also has the requests that no site checked.
-        return statistic, [f"definitions that cannot be shown: {error}"]
+        return [(item, [f"definitions that cannot be shown: {error}"]) for item in statistics]
+    uses = {name: set(_NAME_PATTERN.findall(text)) for name, text in definitions.items()}
     for name, fields in code_sets.items():
         del fields["allow_unknown"]
         definitions[name] = msgspec.json.encode(fields).decode()
-    return named, [f"{name} = {text}" for name, text in definitions.items()]
+
+    def create_legend(statistic: Statistic) -> list[str]:
+        names = get_columns(statistic)
+        for name in reversed(uses):  # A definition uses only earlier ones.
+            if name in names:
+                names |= uses[name]
+        return [f"{name} = {text}" for name, text in definitions.items() if name in names]
+
+    return [(statistic, create_legend(statistic)) for statistic in renamed]
 
 
 def _get_labels(axis: Axis) -> AxisLabels:
