@@ -11,11 +11,16 @@ a rotation would have paid again.
 **Fix.** Before a POST returns a document, it binds its key to that document's network snapshot, if the key was released. The
 first fix did so only for the release that the call was admitted to, and left out a redirect.
 
-**A wrong guess.** A call that misses the refusal and ends with 202 was first listed as the same bug, to be fixed by showing a
-waiting call every refusal. That would change nothing that a client can tell: the request was pending during the call, so the
+**The case of 202.** An independent tester (a model) showed it with a paused follower (`ledger/unbound_key_second_charge`): the call
+answered 202 from another analyst's request, and a retry after a rotation drew again. Such a call now gets the refusal that it missed. If a
+drop has replaced that record with a redirect, the release is decided, and the key is bound to it. Admitting the call again was
+rejected, since that would undo the analyst's own cancellation.
+
+**A wrong guess.** That case had been dismissed as no bug, by this argument. Showing a waiting call every refusal would change nothing that a client can tell: the request was pending during the call, so the
 history equals one in which the refusal follows the 202. In both, the key's request was refused at no cost, the other request
 paid, and a retry is the key's first charge. The only way to keep the key would be to let a later publication undo a refusal's
 release of it. Then an analyst who saw the refusal and retried after a rotation would get the old snapshot, against the
-interface. The API's page states the case instead.
+interface. The argument misses that the 202 came after the refusal, so the analyst was told that a refused request was pending. It does hold for a later
+poll, and the API's page states that case.
 
 **Test.** `tests/coordinator/api/test_missed_refusal.py`.

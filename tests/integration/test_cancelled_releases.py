@@ -1,5 +1,7 @@
 """Cancellations through the API, the client and the command, while a site is down."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from stickystats.client.errors import AlreadyDecided, Cancelled
@@ -44,3 +46,18 @@ def test_requests_that_are_cancelled_during_an_outage_cost_nothing(create_networ
     wait_until(lambda: network.get_coordinator_budgets()["site-01"]["reserved"] == "0")
     check_charged(network, "0.1")
     check_problem(network.get_release(ids[3]), 409, "cancelled")
+
+
+def test_waiting_call_of_a_revoked_token_gets_no_document(create_network):
+    network = create_network(replica_count=1, coordinator_count=1)
+    network.publish_all()
+    token, statistics = create_analyst(network, name="ana"), [build_count(1, "0.1")]
+    network.kill_node(*network.get_names("site-02"))
+    with ThreadPoolExecutor() as executor, network.create_client() as client:
+        response = executor.submit(network.request_release, statistics, 300, token=token)
+        wait_until(lambda: network.call_api("GET", "/v1/pending").json()["count"])
+        release_id = check_pending(network.request_release(statistics, 0))["id"]
+        client.revoke_token("ana")
+        network.start_all()
+        assert network.get_release(release_id).status == 200
+        check_problem(response.result(), 401, "unauthenticated")

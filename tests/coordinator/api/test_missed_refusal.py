@@ -1,4 +1,4 @@
-"""A waiting POST whose release is refused and admitted again before its handler runs."""
+"""A keyed POST whose replica has yet to apply entries, or applies several before it runs."""
 
 import asyncio
 import json
@@ -9,8 +9,9 @@ import pytest
 
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.endpoints import releases
-from stickystats.coordinator.api.messages import ApiRequest
+from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.drops.redirects import follow_analyst
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
@@ -29,13 +30,18 @@ def log(monkeypatch):
 def post_with_missed_refusal(log, statistic, continue_release):
     """`continue_release` runs after the second admission, and returns whether the release ended."""
 
+    async def wait_for_release_change(release_id, deadline_s, analyst):
+        if not log.requests[release_id].is_decided:
+            log.refuse_release(release_id)
+            await asyncio.to_thread(log.admit_count, statistic, ADMINISTRATOR)
+        return continue_release(release_id)
+
+    return post_with_key(log, statistic, wait_for_release_change)
+
+
+def post_with_key(log, statistic, wait_for_release_change, take_barrier=None):
     async def submit_command(command, call):
         return log.submit_command(command)
-
-    async def wait_for_release_change(release_id, deadline_s, analyst):
-        log.refuse_release(release_id)
-        await asyncio.to_thread(log.admit_count, statistic, ADMINISTRATOR)
-        return continue_release(release_id)
 
     backend = Mock(
         machine=log.machine,
@@ -45,6 +51,7 @@ def post_with_missed_refusal(log, statistic, continue_release):
         **{"loop.time.return_value": 0.0},
     )
     authenticator = AsyncMock(**{"identify_caller.return_value": Caller("ada", False, b"ada")})
+    authenticator.check_local_token, authenticator.confirm_token.side_effect = Mock(), take_barrier
     queues = SimpleNamespace(run_job=AsyncMock(side_effect=lambda _, size, job, **options: job()))
     waiting_sites = AsyncMock(**{"fetch_sites.return_value": []})
     parser = BodyParser(backend, queues)
@@ -73,10 +80,41 @@ def test_key_of_a_post_that_gets_the_document_stays_bound(log, statistic, is_sup
     assert log.admit_count({"rho": "2"}, "ada", "key").refusal.code == "idempotency_conflict"
 
 
-def test_post_that_ends_with_202_is_ordered_before_the_refusal(log):
-    """So its analyst pays nothing for that release, and the key is free."""
-    response = post_with_missed_refusal(log, STATISTIC, lambda release_id: False)
-    assert response.status == 202
+def test_post_that_would_end_with_202_gets_its_refusal(log):
+    with pytest.raises(Problem) as error:
+        post_with_missed_refusal(log, STATISTIC, lambda release_id: False)
+    assert error.value.code == "data_drift"
     (request,) = log.requests.values()
     assert [requester.analyst for requester in request.requesters] == [ADMINISTRATOR]
     assert log.admit_count({"kind": "count", "rho": "2"}, "ada", "key").refusal is None
+
+
+def test_key_of_a_post_that_ends_with_202_for_a_successor_stays_bound(log):
+    def supersede_release(release_id):
+        if log.requests[release_id].is_decided:
+            return False
+        log.decide_release(release_id)
+        log.change_roster(SITES[:-1])
+        log.finish_roster_change()
+        return True
+
+    response = post_with_missed_refusal(log, STATISTIC, supersede_release)
+    assert response.status == 202
+    log.rotate_snapshot("site-a", "s1")
+    assert [log.admit_count(STATISTIC, "ada", "key").release_id] == list(log.requests)
+
+
+@pytest.mark.parametrize("is_expanded", [False, True])
+def test_new_key_is_bound_to_the_snapshot_that_the_log_has(log, monkeypatch, is_expanded):
+    def apply_rotation(*_):
+        log.rotate_snapshot("site-a", "s1")
+
+    def submit_after_rotation(command):
+        apply_rotation()
+        return CoordinatorLog.submit_command(log, command)
+
+    log.publish_release(old_id := log.admit_count(STATISTIC).release_id)
+    monkeypatch.setattr(ParsedBody, "is_expanded", lambda *_: is_expanded)
+    monkeypatch.setattr(log, "submit_command", submit_after_rotation)
+    response = post_with_key(log, STATISTIC, AsyncMock(return_value=False), apply_rotation)
+    assert response.status == 202 and json.loads(response.body)["id"] != old_id.hex()

@@ -67,7 +67,7 @@ class Authenticator:
     async def confirm_token(self, token_hash: bytes) -> Caller:
         await self._backend.wait_for_revocations()
         try:
-            return self._get_caller(token_hash)
+            return self.check_local_token(token_hash)
         except Refused as error:
             if error.refusal.code == "unauthenticated":
                 self._failures.log_failure("token_rejected", reason=error.refusal.detail)
@@ -94,10 +94,10 @@ class Authenticator:
             backend.machine.state.cold_start or backend.is_awaiting_sites()
         ):
             with suppress(Refused):  # The local state may lack a new token.
-                return self._get_caller(token_hash)
+                return self.check_local_token(token_hash)
         return await self.confirm_token(token_hash)
 
-    def _get_caller(self, token_hash: bytes) -> Caller:
+    def check_local_token(self, token_hash: bytes) -> Caller:
         machine = self._backend.machine
         if is_override_unrecorded(machine.state, self._backend.host.group.term):
             raise Refused("unavailable", "the coordinator resumes after an override of its quorum")

@@ -31,7 +31,7 @@ from stickystats.coordinator.api.responses import Problem, convert_refusal, crea
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
-from stickystats.coordinator.state.admission.refusals import select_refusal
+from stickystats.coordinator.state.admission.refusals import find_missed_refusal, select_refusal
 from stickystats.coordinator.state.archive import (
     Redirect,
     RefusedRelease,
@@ -121,8 +121,8 @@ class ReleaseHandlers:
         ):
             archive = self._backend.machine.archive
             release_id = follow_source(archive, release_id, request.source_digest)
-        if key is not None and request.selected_body and result.release_id:
-            await self._rebind_released_key(caller, key, request.selected_body, result.release_id)
+        if key is not None and request.selected_body:
+            await self._check_released_key(caller, key, request.selected_body, release_id, result)
         if request.selected_body and (headers := request.selected_body.create_headers()):
             result.headers = {**result.headers, **headers}
         return result
@@ -166,14 +166,26 @@ class ReleaseHandlers:
             self.cache.put(release_id, stored, len(stored))
         return stored
 
-    async def _rebind_released_key(
-        self, caller: Caller, key: str, parsed: ParsedBody, release_id: bytes
+    async def _check_released_key(
+        self, caller: Caller, key: str, parsed: ParsedBody, release_id: bytes, result: ApiResponse
     ) -> None:
-        """A waiting call misses the refusal that releases its key, if an equal request follows."""
-        idempotency_id = get_idempotency_id(caller.name, key)
-        if self._backend.machine.archive.get_idempotency(idempotency_id) is None:
-            fields = (parsed.get_request_digest(), self._get_network_id(release_id))
-            await self._backend.apply_command(BindIdempotencyKey(idempotency_id, *fields), None)
+        """A waiting call misses the refusal that releases its key, if an equal request follows.
+
+        It then gets that refusal, or its key is bound to the release, if that cannot be refused.
+        """
+        machine, idempotency_id = self._backend.machine, get_idempotency_id(caller.name, key)
+        if machine.archive.get_idempotency(idempotency_id) is not None:
+            return
+        if result.release_id:
+            network_id = self._get_network_id(release_id)
+        else:
+            request = machine.admission.queue.find_request(release_id)
+            assert request is not None
+            if refusal := find_missed_refusal(machine.archive, request, caller.name):
+                raise convert_refusal(refusal)
+            network_id = request.network_snapshot_id
+        binding = BindIdempotencyKey(idempotency_id, parsed.get_request_digest(), network_id)
+        await self._backend.apply_command(binding, None)
 
     def _create_document_response(
         self, caller: Caller, release_id: bytes, stored: bytes
@@ -207,7 +219,9 @@ class ReleaseHandlers:
                 return None
         except (Refused, InvalidRequest):
             return None
-        return await self._submit_request(caller, command, parsed, request, closed_datasets)
+        return await self._submit_request(
+            caller, command, parsed, request, closed_datasets, has_barrier=False
+        )
 
     async def _admit_request(self, caller: Caller, request: ApiRequest, key: str | None) -> bytes:
         """Return the id of the release, which is saved or durably open."""
@@ -244,6 +258,7 @@ class ReleaseHandlers:
         parsed: ParsedBody,
         request: ApiRequest,
         closed_datasets: list[str],
+        has_barrier: bool = True,
     ) -> bytes | None:
         """As `_submit_command`, with one entry of expanded definitions per analyst at a time.
 
@@ -259,7 +274,8 @@ class ReleaseHandlers:
             async with self._expanded_locks[caller.name]:
                 if (binding := self._create_key_binding(command, parsed)) is None:
                     return await self._submit_command(caller, command, parsed, request.call)
-        await self._authenticator.confirm_token(caller.token_hash)
+        if not has_barrier:
+            return None  # Unlike an `Admit`, `binding` does not resolve the snapshot again.
         await self._backend.apply_command(binding, None)
         return self._find_saved_release(command, parsed)
 
@@ -362,6 +378,8 @@ class ReleaseHandlers:
                 )
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
+            # A revocation that precedes the release's end in the log has been applied too.
+            self._authenticator.check_local_token(caller.token_hash)
         if release is None:
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):

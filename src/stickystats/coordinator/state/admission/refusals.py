@@ -87,6 +87,15 @@ def redact_refusal(refusal: Refusal) -> Refusal:
     return replace(refusal, code=code, detail=PERSONAL_DETAIL, sites=())
 
 
+def find_missed_refusal(archive: Archive, request: Request, analyst: str) -> Refusal | None:
+    """Return what ended the earlier request of `analyst` for the same release as `request`."""
+    release = archive.get_release(request.release_id)
+    earlier = (
+        select_refusal(release, analyst, False) if isinstance(release, RefusedRelease) else None
+    )
+    return request.delivery.personal_refusals.get(analyst, earlier)
+
+
 def select_refusal(release: RefusedRelease, analyst: str, is_administrator: bool) -> Refusal:
     refusal, personal = release.refusal, release.personal_refusals
     if analyst in personal:

@@ -1,0 +1,12 @@
+# A revoked token's waiting call got later values
+
+**Found by** an independent tester (a model): `ledger/revoked_long_poll_gets_document`. A call waited for a release that another analyst had
+requested too, and got it 12 s after its token's revocation.
+
+**Cause.** The token was checked only when the call started.
+
+**Fix.** It is checked again after each wait. That needs no read barrier: a replica that has applied the publication has applied every earlier
+revocation. The same check covers an expired or replaced token, and a session that has signed out. A revoked analyst's waiting call now gets 401
+instead of 409 `cancelled`.
+
+**Test.** `test_waiting_call_of_a_revoked_token_gets_no_document`
