@@ -1,14 +1,18 @@
-# A join of identifiers in two formats lost every event
+# A `--sql` join of `00001` with `1` matched nothing
 
-**Found by.** An independent tester (a model).
+**Found by** an independent tester (a model).
 
-**Symptom.** `943 476 5000` and `9.43477E+09` did not match `9434765000`, nor did a double's text `470.0` match `470`.
+**Symptom.** A charged count of persons with a visit was 0 of 1,000.
 
-**Cause.** A key's spelling rules applied only to columns named like one, and typed values were not checked at all.
+**Cause.** Only columns named like the key shared a format. The draft also removed the failing `references`, because it tested `person.id`
+as a table's name.
 
-**Fix.** The rules apply to every comparison of two columns. A spreadsheet's exponent beside long integers is refused, and
-so is a float's text beside an integer's.
+**Fix.** `sql/joins.py` finds the identifiers that the query compares, in DuckDB's syntax tree, and those share one format. The draft
+keeps the reference.
 
-**Test.** `tests/store/test_sql_misreads.py`.
+**Wrong guess.** Resolving a column by its name alone would refuse a query that converts the format under the same alias. A name that the query
+defines is therefore not resolved.
 
-**Cost.** A join of names that differ only in spaces needs `as_text`.
+**Open.** A join through a renamed or computed column is checked only by `references`.
+
+**Test.** `tests/ingest/sql/test_sql_joins.py`.
