@@ -33,6 +33,7 @@ CONCURRENT_BLOCK_COUNT = 2
 # To all sites together. Their TLS may run on the event loop that also runs the commit.
 MAX_DOWNLOAD_BYTES_PER_S = 64 << 20
 STALL_TIMEOUT_S = 10.0
+ABANDONED_UPLOAD_TIMEOUT_S = 3600.0
 
 BlockSource = Callable[[bytes, float], Awaitable[bytes]]
 
@@ -79,6 +80,7 @@ class VocabularySync:
         self._missing_blocks: dict[str, list[int]] = {}
         self._progress_time_s = time.monotonic()
         self._disk_errors: dict[str, OSError] = {}
+        self._lost_digests: set[str] = set()  # Each peer has answered that it lacks a block too.
         transport.register_method(READ_METHOD, self._read_block)
         if self._is_coordinator:
             transport.register_method(WRITE_METHOD, self._write_block)
@@ -88,7 +90,11 @@ class VocabularySync:
             self._directory.mark_unverified(digest)
 
     async def run(self) -> None:
+        cleanup_time_s = time.monotonic() + ABANDONED_UPLOAD_TIMEOUT_S
         while True:
+            if time.monotonic() >= cleanup_time_s:
+                cleanup_time_s = time.monotonic() + RECHECK_INTERVAL_S
+                await self._delete_abandoned_uploads()
             for digest in self._list_pinned_digests():
                 try:
                     await self._update_file(digest)
@@ -97,6 +103,18 @@ class VocabularySync:
                     self._missing_blocks.pop(digest, None)
                     self._disk_errors[digest] = OSError(errors.exceptions[0])
             await asyncio.sleep(STALL_TIMEOUT_S if self._disk_errors else POLL_INTERVAL_S)
+
+    async def _delete_abandoned_uploads(self) -> None:
+        delete_file = self._directory.delete_if_abandoned
+        with suppress(OSError):  # The next pass tries again.
+            for digest in set(self._directory.list_digests()) - set(self._list_pinned_digests()):
+                await asyncio.to_thread(
+                    delete_file, digest, self._is_coordinator, ABANDONED_UPLOAD_TIMEOUT_S
+                )
+
+    def list_pending_digests(self) -> list[str]:
+        """Return the vocabularies that this replica has yet to verify or copy from a peer."""
+        return [it for it in self._list_unverified_digests() if it not in self._lost_digests]
 
     def _list_unverified_digests(self) -> list[str]:
         digests = self._list_pinned_digests()
@@ -141,6 +159,8 @@ class VocabularySync:
         if block_indexes and not self._missing_blocks.get(file.digest):
             self._progress_time_s = time.monotonic()
             logger.info("fetching %d blocks of vocabulary %s", len(block_indexes), file.digest)
+        if not block_indexes:
+            self._lost_digests.discard(file.digest)
         directory = self._directory
         update_link = directory.mark_unverified if block_indexes else directory.mark_verified
         await asyncio.to_thread(update_link, file.digest)
@@ -156,15 +176,17 @@ class VocabularySync:
         peers = [name for name in config.peers if name != config.name]
         coordinators = list(self._transport.addresses.get_coordinator_names())
         random.shuffle(coordinators)
-        sources: list[BlockSource] = [
-            partial(client.call, name, READ_METHOD)
+        sources: dict[str, BlockSource] = {
+            name: partial(client.call, name, READ_METHOD)
             for client, names in ((peer_client, peers), (coordinator_client, coordinators))
             for name in names
-        ]
+        }
 
         async def fetch_remaining_blocks() -> None:
             while block_indexes:
-                if not await _fetch_block(file, block_index := block_indexes.pop(), sources):
+                if not await self._fetch_block(file, block_index := block_indexes.pop(), sources):
+                    if all(name in sources for name in peers):
+                        self._lost_digests.add(file.digest)
                     return block_indexes.insert(0, block_index)
                 self._progress_time_s = time.monotonic()
 
@@ -175,6 +197,24 @@ class VocabularySync:
         finally:
             peer_client.close()
             coordinator_client.close()
+
+    async def _fetch_block(
+        self, file: BlockFile, block_index: int, sources: dict[str, BlockSource]
+    ) -> bool:
+        """Return whether a source had the block. One that fails is removed from `sources`."""
+        payload = msgspec.msgpack.encode(BlockCall(file.digest, block_index))
+        for name, source in list(sources.items()):
+            try:
+                if block := await source(payload, BLOCK_TIMEOUT_S):
+                    self._lost_digests.discard(file.digest)
+                    await self._store_block(file, block_index, block)
+                    return True
+            except (RpcError, InvalidVocabulary):
+                sources.pop(name, None)
+        return False
+
+    async def _store_block(self, file: BlockFile, block_index: int, block: bytes) -> None:
+        await asyncio.to_thread(file.write_block, block_index, block, self._is_coordinator)
 
     async def _read_block(self, payload: bytes) -> bytes:
         call = _decode_call(payload)
@@ -191,7 +231,7 @@ class VocabularySync:
         call = _decode_call(payload)
         file = self._directory.get_file(call.digest)
         try:
-            await asyncio.to_thread(file.write_block, call.block_index, call.content)
+            await self._store_block(file, call.block_index, call.content)
         except (OSError, InvalidVocabulary) as error:
             raise RpcError(f"{self._config.name} cannot store the vocabulary: {error}") from None
         return b""
@@ -199,17 +239,3 @@ class VocabularySync:
     async def _report_missing_blocks(self, payload: bytes) -> bytes:
         file = self._directory.get_file(_decode_call(payload).digest)
         return msgspec.msgpack.encode(await self._check_file(file))
-
-
-async def _fetch_block(file: BlockFile, block_index: int, sources: list[BlockSource]) -> bool:
-    """Return whether a source had the block. One that fails is removed from `sources`."""
-    payload = msgspec.msgpack.encode(BlockCall(file.digest, block_index))
-    for source in list(sources):
-        try:
-            if block := await source(payload, BLOCK_TIMEOUT_S):
-                await asyncio.to_thread(file.write_block, block_index, block)
-                return True
-        except (RpcError, InvalidVocabulary):
-            with suppress(ValueError):
-                sources.remove(source)
-    return False

@@ -78,6 +78,7 @@ class OperationsServer:
         # Raises `ValueError` if a file of this role would make the next boot fail.
         self.check_files: Callable[[], None] = lambda: None
         self.list_vocabulary_problems: Callable[[], Iterable[str]] = list
+        self.list_pending_vocabularies: Callable[[], list[str]] = list
         self._config = config
         self._host = host
         self._transport = transport
@@ -150,6 +151,7 @@ class OperationsServer:
             "has_api_tls": self._config.api_certificate_file is not None,
             "certificate_expiry_s": min(self._expiry_times_s.values()),
             "problems": self._list_problems(),
+            "pending_vocabularies": self.list_pending_vocabularies(),
             **self._authorities,
         }
         return msgspec.msgpack.encode(self._host.get_status() | details | self._get_details())

@@ -26,6 +26,7 @@ from stickystats.cluster.backup.comparison import (
 )
 from stickystats.cluster.backup.encryption import MAGIC_PREFIX, DecryptingReader, EncryptingWriter
 from stickystats.cluster.backup.vocabularies import (
+    describe_missing_vocabularies,
     is_vocabulary_member,
     list_vocabulary_members,
     restore_vocabularies,
@@ -98,6 +99,7 @@ DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
 RESTART_TIMEOUT_S = 10.0
 LOG_RESERVE_BYTES = 16 << 20  # For the running replica, on the same disk.
+VOCABULARY_REMEDY = "wait until a peer has supplied it, or run `vocabulary upload`"
 
 
 class Description(msgspec.Struct, frozen=True):
@@ -145,8 +147,12 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             restored = work_directory / "group"
             if _extract_database(written_path, passphrase, restored) != contents:
                 raise ValueError(f"{path} does not read back as it was written")
-            restore_vocabularies(restored, [])
             _verify_ledger(restored, required_index, config.group, site_keys, is_present(path))
+            if (omission := _check_vocabularies(restored, config.role)) and is_present(path):
+                raise ValueError(
+                    f"no replica on this machine has an intact copy of {omission}, so {path} is "
+                    f"not replaced; {VOCABULARY_REMEDY}, or name a new file"
+                )
             if config.role == "coordinator" and is_present(path):
                 _check_replaced_backup(path, passphrase, restored)
         except (sqlite3.Error, DamagedState) as error:
@@ -157,6 +163,8 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             ) from error
         except (ValueError, UnsupportedFormat, NoiseKeyMismatch, OutdatedKeys) as error:
             raise ClusterError(f"{error}. No backup was written") from error
+    if omission:  # Even so, the ledger needs its backup.
+        raise ClusterError(f"{path} was written, but it lacks {omission}; {VOCABULARY_REMEDY}")
     with suppress(OSError):  # The backup is complete. Without its time, an alert fires.
         write_backup_time(source.config_path, description.time.timestamp())
     return description
@@ -238,8 +246,11 @@ def verify_backup(path: Path, passphrase: str) -> tuple[Description, list[str]]:
         try:
             _renew_replicas(group_directory, description, replaces_authority=False)
             site_keys = _check_group_files(group_directory, [], {})
-            restore_vocabularies(ledger_directory, [])
             _verify_ledger(ledger_directory, 0, description.group, site_keys, False)
+            if omission := _check_vocabularies(ledger_directory, description.role):
+                raise ClusterError(
+                    f"{path} lacks {omission}, so a restore would need `vocabulary upload`"
+                )
             if description.role == "site":
                 return description, _summarize_site(ledger_directory)
             return description, _summarize_coordinator(suspend_restored_tokens(ledger_directory))
@@ -439,6 +450,16 @@ def _open_coordinator_ledger(directory: Path) -> Iterator[tuple[int, Coordinator
         if (checkpoint := database.open()) is None:
             raise DamagedState("it has no checkpoint")
         yield checkpoint.index, decode_state(checkpoint.state, CoordinatorState), Overlay(database)
+
+
+def _check_vocabularies(directory: Path, role: Role) -> str | None:
+    """Verify and delete the extracted files, and name the pinned vocabularies that they omit."""
+    if role == "site":
+        return None
+    with _open_coordinator_ledger(directory) as (_, state, _):
+        omission = describe_missing_vocabularies(directory, state)
+    restore_vocabularies(directory, [])
+    return omission
 
 
 def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None:

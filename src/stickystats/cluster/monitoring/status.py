@@ -53,7 +53,7 @@ class Node(NamedTuple):
 class NodeStatus(msgspec.Struct, frozen=True):
     """`state` is "down" with a `pid` if the process exists but does not respond.
 
-    It is "recovering" until the replica's log is trusted and, at a site, it has its stores.
+    It is "recovering" until the replica's log is trusted, and it has its stores and vocabularies.
     """
 
     name: str
@@ -65,7 +65,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
     config_file: str
     details: dict[str, Any] = {}  # The replica's own report, or the "error" of the call.
     is_trusted: bool = False  # Whether it counts towards a majority.
-    pending_stores: tuple[str, ...] = ()  # Those that it has yet to verify or copy.
+    pending_stores: tuple[
+        str, ...
+    ] = ()  # Those that it has yet to verify or copy; also vocabularies.
     version: str | None = None  # Of the package that it runs; `None` while it is down.
 
     @property
@@ -239,12 +241,14 @@ def _add_pending_stores(status: NodeStatus, leader: NodeStatus) -> NodeStatus:
         for name, state in states.items()
         if state != "lost" and name not in status.details["intact_stores"]
     )
+    digests = status.details.get("pending_vocabularies", ())  # Version 0.7.0 reports none.
+    pending_stores += tuple(f"vocabulary {digest[:12]}" for digest in digests)
     state = "recovering" if pending_stores and status.state == "follower" else status.state
     details = status.details
     if pending_stores:
         problem = (
             f"no verified store of {', '.join(pending_stores)} yet; "
-            "replace no other disk of this site until it has one"
+            "replace no other disk of this group until it has one"
         )
         details = details | {"problems": [*details["problems"], problem]}
     return msgspec.structs.replace(

@@ -93,6 +93,7 @@ class CoordinatorService:
             config, self._transport, lambda: self._host.application.machine.state.datasets
         )
         self._operations.list_vocabulary_problems = self._vocabulary_sync.list_problems
+        self._operations.list_pending_vocabularies = self._vocabulary_sync.list_pending_digests
         self._transport.register_method(SUBMIT_METHOD, self._submit_operator_command)
 
     async def run(self, extra_routes: Sequence[web.RouteDef] = ()) -> None:

@@ -142,6 +142,7 @@ def _start_services(
     operations.check_files = partial(check_keys_file, config, keys)
     vocabulary_sync = VocabularySync(config, transport, lambda: replica.machine.state.datasets)
     operations.list_vocabulary_problems = vocabulary_sync.list_problems
+    operations.list_pending_vocabularies = vocabulary_sync.list_pending_digests
     task_group.create_task(vocabulary_sync.run())
     task_group.create_task(operations.log_problems())
     task_group.create_task(store_sync.run())

@@ -12,6 +12,7 @@ import struct
 from typing import BinaryIO, NamedTuple
 
 import msgspec
+import numpy as np
 
 MAGIC = b"stickyvocab\n"
 VOCABULARY_FORMAT = 1
@@ -66,6 +67,12 @@ class Header(NamedTuple):
 
     def get_block_offset(self, block_index: int) -> int:
         return len(self.encoded) + block_index * BLOCK_SIZE_BYTES
+
+    def get_file_size_bytes(self, includes_names: bool) -> int:
+        last_array = max(self.contents.arrays.values(), key=lambda it: (it.offset, it.count))
+        body_bytes = last_array.offset + last_array.count * np.dtype(last_array.dtype).itemsize
+        file_bytes = len(self.encoded) + body_bytes + -body_bytes % ALIGNMENT_BYTES
+        return min(file_bytes, self.get_block_offset(self.count_blocks(includes_names)))
 
     def matches_block(self, block_index: int, block: bytes) -> bool:
         return hashlib.sha256(block).digest() == self.contents.block_hashes[block_index]

@@ -79,8 +79,8 @@ def _read_concept(file: VocabularyFile, index: int) -> Concept:
         kind.concept_class,
         kind.is_standard,
         kind.is_valid,
-        len(file.get_list("descendants", index)),
-        len(file.get_list("children", index)),
+        len(file.get_bounds("descendants", index)),
+        len(file.get_bounds("children", index)),
     )
 
 
@@ -130,12 +130,13 @@ def _find_offsets(file: VocabularyFile, word: bytes, is_prefix: bool) -> Indexes
         bisect_left(range(len(offsets) - 1), bound, key=read_word)
         for bound in (word, word + (b"\xff" if is_prefix else b"\0"))
     )
-    return offsets[start : end + 1]
+    bounds: Indexes = offsets[start : end + 1]
+    return bounds
 
 
 def _select_postings(file: VocabularyFile, offsets: Indexes, window: range) -> Indexes:
     """Return a term's ranks within `window`. They are sorted only for one word, and can repeat."""
-    ranks = file.get_array("postings")[offsets[0] : offsets[-1]]
+    ranks: Indexes = file.get_array("postings")[offsets[0] : offsets[-1]]
     if len(offsets) == 2:
         start, end = ranks.searchsorted(np.array([window.start, window.stop], np.uint32))
         return ranks[start:end]
