@@ -60,6 +60,22 @@ def test_revoked_certificate_is_refused_by_both_groups(network, holder, observer
     network.start_all()
 
 
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+def test_coordinator_replica_gets_a_revocation_from_its_peers(network, has_empty_disk):
+    name, site_directory = network.get_followers("coordinator")[0], network.directory / "site-01"
+    network.stop_node(name)
+    run_command("certificates", "revoke", site_directory, "admin")
+    paths = {it: get_list_path(network, it).with_name("site-01.crl") for it in network.urls}
+    wait_until(lambda: all(path.exists() for it, path in paths.items() if it != name))
+    network.stop_node(*network.get_names("site-01"))
+    if has_empty_disk:  # It then receives the list before it has applied the site's authority.
+        network.wipe_node(name)
+    network.start_node(name)
+    wait_until(
+        lambda: paths[name].exists() and len({it.read_bytes() for it in paths.values()}) == 1
+    )
+
+
 def test_revoked_admin_certificate_stays_refused_after_a_restart(network, tmp_path):
     site_directory, copy = network.directory / "site-01", tmp_path / "copy"
     shutil.copytree(site_directory, copy, ignore=shutil.ignore_patterns("data"))

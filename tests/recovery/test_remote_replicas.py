@@ -61,3 +61,23 @@ def test_failed_disk_of_one_replica_does_not_fail_the_scrape(create_network):
     with pytest.MonkeyPatch.context() as monkeypatch:
         deny_access(monkeypatch, network.directory / "site-01" / "site-01-r1")
         assert format_metrics(network.directory / "site-01").count("stickystats_up{") == 3
+
+
+def test_second_replacement_lists_no_outdated_copy_of_a_moved_replica(tmp_path):
+    init_network(directory := tmp_path / "coordinator")
+    machine = shutil.copytree(directory, tmp_path / "machine")
+    replace_replica(directory, "coordinator-r1", Addresses("127.0.0.2:2001"))
+    shutil.copy(directory / "group.toml", machine)
+    result = replace_replica(machine, "coordinator-r2", Addresses("127.0.0.3:2001"))
+    names = {path.parent.name for path in result.changed_files if path.name == "node.toml"}
+    assert names == {"coordinator-r2", "coordinator-r3"}
+    assert 'set coordinator-r2 = "127.0.0.3:2001"' in result.config_failures["coordinator-r1"]
+
+
+def test_replacement_lists_no_copy_of_a_replica_that_runs_elsewhere(create_network, tmp_path):
+    network = create_network(site_count=1, replica_count=3, coordinator_count=1)
+    machine = copy_group(network.directory / "site-01", tmp_path / "machine", "node.lock")
+    network.stop_node("site-01-r3")
+    result = replace_replica(machine, "site-01-r3", Addresses("127.0.0.2:2001"))
+    assert [path.parent.name for path in result.changed_files] == ["site-01-r3", "machine"]
+    assert not result.config_failures

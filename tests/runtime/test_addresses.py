@@ -52,8 +52,21 @@ def test_site_ignores_an_invalid_move(configs, frame):
 
 
 def test_coordinator_accepts_a_move_only_from_the_moved_replica(configs):
-    frame = AddressBook(replace(configs[MOVED_PEER.replica], has_moved=True)).create_frame()
+    frame = AddressBook(replace(configs[MOVED_PEER.replica], has_moved=True)).create_frame(
+        "coordinator"
+    )
     addresses = AddressBook(configs["coordinator-r1"])
     assert not addresses.receive_frame("coordinator-r3", frame)
     assert addresses.receive_frame(MOVED_PEER.replica, frame)
     assert list(addresses.moves) == [MOVED_PEER.replica]
+
+
+def test_site_replica_tries_the_addresses_that_a_peer_has_learned(configs):
+    informed, new = (AddressBook(configs[f"site-01-r{number}"]) for number in (1, 2))
+    assert informed.receive_frame("coordinator-r1", create_frame(MOVED_PEER.replica, "new:1"))
+    assert informed.create_frame("coordinator") is None
+    assert not new.receive_frame("site-01-r1", informed.create_frame("site-01"))
+    configured_address = configs["site-01-r2"].coordinators[MOVED_PEER.replica]
+    assert new.list_candidates(MOVED_PEER) == [configured_address, "new:1"]
+    new.receive_frame("coordinator-r1", create_frame(MOVED_PEER.replica, "newer:1"))
+    assert new.list_candidates(MOVED_PEER)[0] == "newer:1"

@@ -118,7 +118,8 @@ async def _restart_member(
         cause = describe_unsupported_version(version, MAX_PROTOCOL_VERSION)
         raise ClusterError(f"{node.name} was not restarted: {cause}")
     caught_up_count = _count_caught_up(peers)
-    if not allows_downtime and caught_up_count <= len(node.config.peers) // 2:
+    has_quorum = caught_up_count > len(node.config.peers) // 2
+    if not (allows_downtime or has_quorum or _is_revoked(node, peers)):
         causes = "".join(f"{it}; " for it in map(describe_recovery, peers) if it)
         raise ClusterError(
             f"{causes}without {node.name}, {node.config.group} would have {caught_up_count} "
@@ -129,10 +130,16 @@ async def _restart_member(
 
     def is_ready(status: NodeStatus) -> bool:
         details = status.details
-        return allows_downtime or (
-            describe_recovery(status) is None
-            and details["leader"] is not None
-            and details["applied_index"] >= commit_index
+        # Its peers' certificates are revoked, so it has no leader until they are restarted too.
+        is_blocked = bool(details.get("revoked_replicas")) and details["leader"] is None
+        return (
+            allows_downtime
+            or is_blocked
+            or (
+                describe_recovery(status) is None
+                and details["leader"] is not None
+                and details["applied_index"] >= commit_index
+            )
         )
 
     with request_own_interpreter(node.config_path) if is_local else nullcontext():
@@ -146,8 +153,16 @@ async def _restart_member(
     return f"{node.name}: restarted"
 
 
+def _is_revoked(node: Node, peers: Sequence[NodeStatus]) -> bool:
+    """Return whether `node` runs with a revoked certificate, which no quorum may depend on."""
+    return any(node.name in peer.details.get("revoked_replicas", ()) for peer in peers)
+
+
 def _count_caught_up(statuses: Sequence[NodeStatus]) -> int:
-    return sum(status.is_trusted and not status.pending_stores for status in statuses)
+    return sum(
+        status.is_trusted and not status.pending_stores and status.details["leader"] is not None
+        for status in statuses
+    )
 
 
 async def _wait_for_peer_stores(
@@ -155,16 +170,17 @@ async def _wait_for_peer_stores(
 ) -> tuple[NodeStatus, list[NodeStatus]]:
     """Return the status of `node` and of its peers, after at most `timeout_s`.
 
-    Poll only while pending stores alone keep the peers from a quorum. That is normal after a
-    publication, which returns as soon as a majority has the store.
+    Poll only while pending stores or an election alone keep the peers from a quorum. The former is
+    normal after a publication, which returns as soon as a majority has the store.
     """
     deadline_s, minority_size = time.monotonic() + timeout_s, len(node.config.peers) // 2
     while True:
         peers = await client.get_statuses(members)
         status = peers.pop(members.index(node))
-        trusted_count = sum(peer.is_trusted for peer in peers)
+        trusted_count = sum(it.is_trusted and not it.details.get("is_isolated") for it in peers)
         awaits_stores = _count_caught_up(peers) <= minority_size < trusted_count
-        if not awaits_stores or status.state == "down" or time.monotonic() >= deadline_s:
+        is_unusable = status.state == "down" or _is_revoked(node, peers)
+        if not awaits_stores or is_unusable or time.monotonic() >= deadline_s:
             return status, peers
         await asyncio.sleep(POLL_INTERVAL_S)
 

@@ -52,6 +52,7 @@ A = TypeVar("A", bound=Application)
 HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
 IDLE_CHECK_INTERVAL_S = 15.0
+ISOLATION_TIMEOUT_S = 5.0  # An election or a peer's restart ends sooner.
 RECHECK_DELAY_RANGE_S = (2.0, 300.0)
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
@@ -87,6 +88,7 @@ class Host(Generic[A]):
         self._has_unflushed_input = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline_ms = inf
+        self._leader_loss_time_s = inf
         self._group_name = config.group
         self._data_directory = config.data_directory
         is_coordinator = config.role == "coordinator"
@@ -194,6 +196,7 @@ class Host(Generic[A]):
             "max_protocol_version": raft.settings.max_protocol_version,
             "term": raft.term,
             "leader": raft.leader_name,
+            "is_isolated": self._is_isolated(),
             "last_index": raft.log.last_index,
             "durable_index": raft.durable_index,
             "commit_index": raft.commit_index,
@@ -210,8 +213,13 @@ class Host(Generic[A]):
             "copied_from": sorted(replica.provenance.origin_names - {raft.name}),
         }
 
+    def _is_isolated(self) -> bool:
+        return time.monotonic() - self._leader_loss_time_s > ISOLATION_TIMEOUT_S
+
     def list_problems(self) -> Iterator[str]:
         comparison = self.comparison
+        if self._is_isolated():
+            yield "it reaches no leader of its group; start its peers, and check its links to them"
         if comparison.is_diverged:
             yield (
                 "its state has diverged from its group's, so it neither answers nor leads; "
@@ -324,6 +332,10 @@ class Host(Generic[A]):
             self._segments.start_write(*output.log_write)
         if output.job:
             self._disk_thread.submit_job(output.job)
+        if replica.raft.leader_name is not None:
+            self._leader_loss_time_s = inf
+        elif self._leader_loss_time_s == inf:
+            self._leader_loss_time_s = time.monotonic()
         self._is_flush_scheduled = False
         self._set_timer(replica.get_deadline_ms())
         keepalive_ms = replica.selection.deadline_ms if replica.raft.leader else inf

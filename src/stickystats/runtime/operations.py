@@ -151,6 +151,7 @@ class OperationsServer:
             "has_api_tls": self._config.api_certificate_file is not None,
             "certificate_expiry_s": min(self._expiry_times_s.values()),
             "problems": self._list_problems(),
+            "revoked_replicas": sorted(self._transport.revoked_replicas),
             "pending_vocabularies": self.list_pending_vocabularies(),
             **self._authorities,
         }

@@ -54,6 +54,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """`state` is "down" with a `pid` if the process exists but does not respond.
 
     It is "recovering" until the replica's log is trusted, and it has its stores and vocabularies.
+    So is a follower that cannot reach the leader that its group has.
     """
 
     name: str
@@ -225,6 +226,8 @@ def describe_recovery(status: NodeStatus) -> str | None:
         return f"{status.name} has diverged from its group; see `cluster resync`"
     if status.details.get("is_disputed"):
         return f"{status.name} differs from a peer; start every replica, or see `cluster resync`"
+    if status.is_trusted and status.details.get("is_isolated"):
+        return f"{status.name} reaches no leader of its group"
     if status.pending_stores:
         stores = ", ".join(status.pending_stores)
         return f"{status.name} is recovering: it has no verified store of {stores} yet"
@@ -243,7 +246,8 @@ def _add_pending_stores(status: NodeStatus, leader: NodeStatus) -> NodeStatus:
     )
     digests = status.details.get("pending_vocabularies", ())  # Version 0.7.0 reports none.
     pending_stores += tuple(f"vocabulary {digest[:12]}" for digest in digests)
-    state = "recovering" if pending_stores and status.state == "follower" else status.state
+    is_behind = pending_stores or (status.details.get("is_isolated") and leader is not status)
+    state = "recovering" if is_behind and status.state == "follower" else status.state
     details = status.details
     if pending_stores:
         problem = (

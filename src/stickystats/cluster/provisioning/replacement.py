@@ -1,6 +1,7 @@
 """Gives a replica a new address and identity, in every configuration file under a directory."""
 
 import tomllib
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,8 +14,10 @@ from stickystats.cluster.backup.takeover import check_original_is_unreachable
 from stickystats.cluster.certificates.credentials import renew_certificates, revoke_superseded
 from stickystats.cluster.monitoring.status import (
     Node,
+    NodeStatus,
     StatusClient,
     get_cluster_status,
+    get_member_pid,
     list_members,
     list_nodes,
     replace_host,
@@ -70,9 +73,9 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     updated = _move_config(node.config, addresses)
     if not (is_present(node.config_path) or (addresses.site and addresses.api)):
         _check_inferred_ports(node.config)
-    for status in get_cluster_status(group_directory):
-        if status.name == name and (status.state != "down" or status.pid):
-            raise ValueError(f"{name} is still running at {status.address}; stop it first")
+    statuses = {status.name: status for status in get_cluster_status(group_directory)}
+    if (status := statuses[name]).state != "down" or status.pid:
+        raise ValueError(f"{name} is still running at {status.address}; stop it first")
     uvloop.run(_check_saved_peers(group_directory, name))
     changed_files = []
     if updated.api_address is not None:  # First, since a repeat reads the old URL from node.toml.
@@ -80,12 +83,10 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     if not is_present(node.config_path):
         create_missing_replica(node.config_path.parent, updated)
         updated = load_node_config(node.config_path)
-    changed_files += [
-        write_config(
-            path, updated if path == node.config_path else replace(config, peers=updated.peers)
-        )
-        for path, config in list_nodes(group_directory)
-    ]
+    changed_files.append(write_config(node.config_path, updated))
+    local_peers = _update_peer_files(group_directory, updated, statuses)
+    changed_files += [peer.config_path for peer in local_peers]
+    local_names = {peer.name for peer in local_peers}
     group_config = replace(load_group_config(group_directory), peers=updated.peers)
     changed_files.append(write_config(group_directory / GROUP_CONFIG_NAME, group_config))
     if updated.site_address is not None:
@@ -95,11 +96,36 @@ def replace_replica(directory: Path, name: str, addresses: Addresses) -> Replace
     failures = revoke_superseded(group_directory, name)
     failures.pop(name, None)
     config_failures = uvloop.run(
-        _update_remote_replicas(group_directory, name, updated.peers[name])
+        _update_remote_replicas(group_directory, name, updated.peers[name], local_names)
     )
     if updated.site_address is not None:
         config_failures |= _update_remote_sites(nodes, name, updated.site_address)
     return Replacement(Node(node.config_path, updated), changed_files, failures, config_failures)
+
+
+def _update_peer_files(
+    group_directory: Path, moved: NodeConfig, statuses: Mapping[str, NodeStatus]
+) -> list[Node]:
+    """Write the address of `moved`, and return the peers that must start from the file here.
+
+    A file can be an unused copy, from before its replica's own move. It must not be handed out.
+    """
+    peers = []
+    for peer in list_nodes(group_directory):
+        if peer.name == moved.name:
+            continue
+        (path, config), status = peer, statuses[peer.name]
+        is_outdated = config.peers[peer.name] != moved.peers[peer.name]
+        if status.state != "down" and get_member_pid(peer) != status.pid:
+            # It runs elsewhere, and saves the address itself.
+            fields = {name: status.details[name] for name in ("site_address", "api_address")}
+            if is_outdated and config.role == "coordinator":
+                fields["has_moved"] = True
+            write_config(path, replace(config, peers=moved.peers, **fields))
+        elif not is_outdated:
+            write_config(path, replace(config, peers=moved.peers))
+            peers.append(peer)
+    return peers
 
 
 def _check_inferred_ports(config: NodeConfig) -> None:
@@ -116,8 +142,9 @@ def _check_inferred_ports(config: NodeConfig) -> None:
 
 def _update_remote_sites(nodes: list[Node], name: str, address: str) -> dict[str, str]:
     failures: dict[str, str] = {}
+    local_names = {node.name for node in nodes}
     for directory in sorted({path.parents[1] for path, it in nodes if name in it.coordinators}):
-        failures |= uvloop.run(_update_remote_replicas(directory, name, address))
+        failures |= uvloop.run(_update_remote_replicas(directory, name, address, local_names))
     return failures
 
 
@@ -139,7 +166,9 @@ async def _check_saved_peers(group_directory: Path, replaced_name: str) -> None:
                     )
 
 
-async def _update_remote_replicas(group_directory: Path, name: str, address: str) -> dict[str, str]:
+async def _update_remote_replicas(
+    group_directory: Path, name: str, address: str, local_names: Collection[str]
+) -> dict[str, str]:
     """Have each running replica save and dial the new `address` of `name`."""
     failures = {}
     async with StatusClient() as client:
@@ -149,7 +178,7 @@ async def _update_remote_replicas(group_directory: Path, name: str, address: str
             try:
                 await client.call(node, MOVE_PEER_METHOD, msgspec.msgpack.encode((name, address)))
             except (RpcError, ConfigError) as error:
-                if is_present(node.config_path):
+                if node.name in local_names:
                     continue  # It is stopped, and its file is among the changed ones.
                 table = "peers" if name in node.config.peers else "coordinators"
                 remedy = f'set {name} = "{address}" under [{table}] in its node.toml'

@@ -2,7 +2,8 @@
 
 After `cluster replace` or `grow`, a coordinator replica announces its addresses. While it is
 connected, peers pass them on to sites and clients. A replacement revokes its old certificate, so
-two announcements for one name never compete, and none needs a version.
+two announcements for one name never compete, and none needs a version. A site's replicas also tell
+each other what they have learned, for a new one whose configured addresses are all outdated.
 
 A replica that never moved announces nothing: a site or client may be configured to reach it through
 a tunnel or a load balancer.
@@ -68,6 +69,7 @@ class AddressBook:
         self.hosts = {name: parse_address(it)[0] for name, it in self.peers.items()}  # Likewise.
         self._coordinators = dict(config.coordinators)
         self._learned_addresses = self._saved_addresses = read_learned_addresses(config)
+        self._peer_addresses: dict[str, dict[str, str]] = {}  # What each site peer has learned.
         # Of a coordinator: its own move, and those of its connected peers.
         self.moves: dict[str, Move] = {}
         if config.has_moved and config.site_address:
@@ -81,20 +83,25 @@ class AddressBook:
 
     def get_coordinator_names(self) -> set[str]:
         """Return the replicas that a site dials, with those that were added since it joined."""
-        return self._coordinators.keys() | self._learned_addresses.keys()
+        return set(self._coordinators).union(
+            self._learned_addresses, *self._peer_addresses.values()
+        )
 
     def list_candidates(self, peer: Peer) -> list[str]:
         """Return the addresses to try in turn. The certificate shows who answers at each."""
         if peer.group == self._config.group:
             return [self.peers[peer.replica]]
-        configured_address = (self._learned_addresses | self._coordinators)[peer.replica]
-        return [self._learned_addresses.get(peer.replica, configured_address), configured_address]
+        tables = (self._learned_addresses, self._coordinators, *self._peer_addresses.values())
+        return list(dict.fromkeys(it[peer.replica] for it in tables if peer.replica in it))
 
-    def create_frame(self) -> bytes:
-        return MOVES_FRAME_PREFIX + msgspec.json.encode(self.moves)
+    def create_frame(self, recipient_group: str) -> bytes | None:
+        moves = self.moves
+        if self._config.role == "site" and recipient_group == self._config.group:
+            moves = {name: Move(address, "") for name, address in self._learned_addresses.items()}
+        return MOVES_FRAME_PREFIX + msgspec.json.encode(moves) if moves else None
 
     def receive_frame(self, sender: str, frame: bytes) -> bool:
-        """Handle a frame of the coordinator replica `sender`. Return whether `moves` changed."""
+        """Handle a peer's or a coordinator replica's frame. Return whether to pass on a change."""
         try:
             moves = msgspec.json.decode(frame[len(MOVES_FRAME_PREFIX) :], type=dict[str, Move])
             addresses = {name: move.site_address for name, move in moves.items()}
@@ -102,9 +109,13 @@ class AddressBook:
         except (ValueError, RecursionError) as error:
             logger.warning("ignored a replica's move", extra={"replica": sender, "reason": error})
             return False
-        if self._config.role == "site":
-            self._learned_addresses = self._learned_addresses | addresses
+        if self._config.role == "site" and sender in self.peers:
+            self._peer_addresses.setdefault(sender, {}).update(addresses)
+        elif self._config.role == "site":
+            previous_addresses = self._learned_addresses
+            self._learned_addresses = previous_addresses | addresses
             self._save_learned_addresses()
+            return self._learned_addresses != previous_addresses
         elif sender in moves and self.moves.get(sender) != moves[sender]:
             self.moves[sender] = moves[sender]
             return True

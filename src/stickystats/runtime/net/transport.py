@@ -93,6 +93,7 @@ class Transport:
         self._rpc_connections: set[Connection] = set()
         self._dialed_coordinators: set[str] = set()
         self._congested: set[Peer] = set()
+        self.revoked_replicas: set[str] = set()  # Peers whose latest certificate was refused.
         self._group_server: asyncio.Server | None = None
         self._tasks = TaskOwner(self.report_failure)
         self._is_closed = False
@@ -111,6 +112,8 @@ class Transport:
         )
         self._restore_connections: set[Connection] = set()
         self._trusted_since_s: dict[str, float] = {}  # By site.
+        # By site and sender: a peer's lists, whose authority this replica may not have applied yet.
+        self._unverified_lists: dict[str, dict[Peer, bytes]] = {}
         self._site_port = (
             SitePort(config, self._create_site_connection) if config.site_address else None
         )
@@ -260,6 +263,11 @@ class Transport:
         changed_sites = self.trust.set_site_authorities(authorities)
         self._trusted_since_s |= dict.fromkeys(changed_sites, time.monotonic())
         self._recover_damaged_lists(changed_sites)
+        for site in changed_sites:
+            for sender, pem in self._unverified_lists.pop(site, {}).items():
+                self._merge_peer_lists(sender, site, pem)
+        for peer in self._replica_peers.values():
+            self._send_revocations(peer, changed_sites)
         self._get_site_port().set_site_count(len(self.trust.site_authorities))
         self.on_sites(self.trust.site_authorities.keys())
         for peer in self.get_connected_peers():
@@ -294,11 +302,25 @@ class Transport:
 
     def _receive_revocations(self, peer: Peer, frame: bytes) -> None:
         group, _, pem = frame.removeprefix(REVOCATION_FRAME_PREFIX).partition(b"\n")
+        name = group.decode(errors="replace")
         try:
-            if group.decode() in (self._config.group, peer.group):
-                self._update_revocations(group.decode(), pem)
+            if name in (self._config.group, peer.group, COORDINATOR_GROUP):
+                self._update_revocations(name, pem)
+            elif peer.group == self._config.group == COORDINATOR_GROUP:
+                self._merge_peer_lists(peer, name, pem)
         except (ValueError, OSError) as error:
             logger.warning("ignored a revocation list", extra={"peer": peer, "reason": error})
+
+    def _merge_peer_lists(self, sender: Peer, site: str, pem: bytes) -> None:
+        """Take the lists of `site` from another coordinator replica.
+
+        They precede its Raft messages, so a replica has its quorum's lists before it can serve.
+        """
+        if site in self.trust.site_authorities:
+            with suppress(ValueError, OSError):  # A failed write is repeated.
+                self._update_revocations(site, pem)
+        if pem != self.trust.revocations.get_pem(site):
+            self._unverified_lists.setdefault(site, {})[sender] = pem
 
     def _update_revocations(self, group: str, pem: bytes) -> None:
         is_retrying = bool(self.trust.revocations.unsaved_groups)
@@ -319,13 +341,18 @@ class Transport:
             self.send_to_peer(peer, frame)
 
     def _receive_moves(self, sender: Peer, frame: bytes) -> None:
-        is_coordinator = sender.group == COORDINATOR_GROUP
-        if is_coordinator and self.addresses.receive_frame(sender.replica, frame):
-            frame = self.addresses.create_frame()
-            for peer in self.get_connected_peers():
-                self.send_to_peer(peer, frame)
-        if is_coordinator:
+        if sender.group not in (COORDINATOR_GROUP, self._config.group):
+            return
+        if self.addresses.receive_frame(sender.replica, frame):
+            for peer in self._links:
+                if peer.group != COORDINATOR_GROUP:
+                    self._send_moves(peer)
+        if not self._restore_guard.is_pending:
             self._dial_new_coordinators()
+
+    def _send_moves(self, peer: Peer) -> None:
+        if frame := self.addresses.create_frame(peer.group):
+            self.send_to_peer(peer, frame)
 
     async def _report_connections(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(self.get_connected_peers())
@@ -485,6 +512,8 @@ class Transport:
         if (group := connection.identity.group) in self.trust.revocations.problems:
             raise HandshakeError(f"{self._config.name} cannot read its revocation list of {group}")
         if self.trust.is_revoked(connection.identity):
+            if group == self._config.group and connection.channel == "replica":
+                self.revoked_replicas.add(connection.identity.name)
             raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
 
     def _attach_link(
@@ -513,11 +542,12 @@ class Transport:
             if previous := self._links.get(peer):
                 previous.close("replaced by a newer connection")
             self._links[peer] = connection
+            if connection.channel == "replica":
+                self.revoked_replicas.discard(peer.replica)
             connection.on_close = remove_link
             logger.info("connected", extra=extra)
             self._send_revocations(peer, self.trust.revocations.lists)
-            if self.addresses.moves:
-                self.send_to_peer(peer, self.addresses.create_frame())
+            self._send_moves(peer)
             if connection.channel == "peer" and self._site_port:
                 # The receiver discards padding, of any size.
                 connection.repeat_keepalive(partial(connection.send, congestion.WARM_UP_PREFIX))

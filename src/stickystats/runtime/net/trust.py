@@ -86,5 +86,8 @@ class TrustStore:
 
     def create_revocation_frames(self, peer_group: str, groups: Collection[str]) -> Iterator[bytes]:
         # A group also gets its own list back, in case it was restored from an older backup.
-        for group in {self._config.group, peer_group}.intersection(groups):
+        # A peer gets every list, since the group that signed one may never connect to it again.
+        if peer_group != self._config.group:
+            groups = {self._config.group, peer_group}.intersection(groups)
+        for group in self.revocations.lists.keys() & groups:
             yield REVOCATION_FRAME_PREFIX + f"{group}\n".encode() + self.revocations.get_pem(group)
