@@ -22,6 +22,9 @@ estimate predicts that.
 draws are saved plans nothing. The property test compares the two instead. Ordering without the forbidden column: the
 value of one draw would then depend on a policy.
 
+**Cost.** About 0.14 s per MB of graph. The first version ran on the site's event loop, where a request of 4 MiB would
+have approached the election timeout. Above 128 KiB it runs in a check worker, and the vote waits for the next prepare.
+
 **Not covered.** Thinning happens at the load, and selects the events of a patient above `max_events` by all columns.
 
 **Test.** `tests/query/events/test_reads.py`: for random forms, replacing any unlisted column leaves every value, and the

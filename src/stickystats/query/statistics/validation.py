@@ -30,7 +30,6 @@ from stickystats.query.statistics.model import (
     Statistic,
     check_references,
     check_statistic,
-    find_reads,
     get_columns,
     list_cases,
 )
@@ -53,11 +52,10 @@ Value = TypeVar("Value")
 
 class ValidStatistic(msgspec.Struct, gc=False):
     statistic: Statistic
-    columns: frozenset[str]
+    columns: frozenset[str]  # Outside `statistic.events`; see `find_reads`.
     cell_count: int
     aggregation_work: int
     filter_work: int
-    order_columns: frozenset[str] = _NO_COLUMNS  # This and `columns` are as in `Reads`.
 
 
 class _Filter(msgspec.Struct, gc=False):
@@ -132,8 +130,8 @@ class DefinitionValidator:
         """The definitions of one release share `large_filters`. Raises InvalidRequest."""
         if has_events(definition):
             statistic = decode_statistic(definition)
-            columns, order_columns = find_reads([statistic], self.schema)
-            return ValidStatistic(statistic, columns, statistic.cell_count, 0, 0, order_columns)
+            columns = frozenset(get_columns(statistic))
+            return ValidStatistic(statistic, columns, statistic.cell_count, 0, 0)
         if len(definition) <= limits.MAX_DEFINITION_BYTES:
             try:
                 return self._validate_parts(

@@ -1,4 +1,4 @@
-"""Runs the checks of a request whose schema is not the snapshot's, within a bound on the loop.
+"""Runs the costly checks of a request, within a bound on the event loop's work.
 
 The event loop tries a check with a small limit on its work. Beyond that, the site postpones its
 vote, a worker process runs the check, and the coordinator's next prepare finds the result.
@@ -6,9 +6,9 @@ vote, a worker process runs the check, and the coordinator's next prepare finds 
 
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar, cast
 
-from stickystats.protocol.messages import Refusal, ReleaseRequest
+from stickystats.protocol.messages import ReleaseRequest
 from stickystats.query.errors import TooLarge
 from stickystats.query.statistics.model import Statistic
 from stickystats.query.statistics.weight import is_heavy_release
@@ -18,8 +18,9 @@ MAX_PENDING_BYTES = 32 << 20
 JOB_OVERHEAD_BYTES = 4096
 MAX_RESULT_COUNT = MAX_PENDING_BYTES // JOB_OVERHEAD_BYTES
 
+Result = TypeVar("Result")
 # Picklable. If its argument `is_inline` is true, it raises `TooLarge` instead of doing much work.
-Check = Callable[[bool], Refusal | None]
+Check = Callable[[bool], Result]
 
 
 class ValidationPostponed(Exception):
@@ -27,7 +28,7 @@ class ValidationPostponed(Exception):
 
 
 class CheckJob(NamedTuple):
-    check: Check
+    check: Check[object]
     release_id: bytes
     digest: bytes  # Of every input of `check` that `release_id` does not determine.
     analyst: str
@@ -42,17 +43,21 @@ class CheckRunner:
         self.pending_release_ids: set[bytes] = set()
         self.inline_check_count = 0  # Since the participant's last flush.
         self._pending_bytes = 0
-        self._results: dict[bytes, Refusal | None] = {}  # Oldest first.
+        self._results: dict[bytes, object] = {}  # Oldest first.
 
     def run_check(
-        self, check: Check, digest: bytes, request: ReleaseRequest, statistics: list[Statistic]
-    ) -> Refusal | None:
+        self,
+        check: Check[Result],
+        digest: bytes,
+        request: ReleaseRequest,
+        statistics: list[Statistic],
+    ) -> Result:
         """`request.release_id` must be verified. Raises `ValidationPostponed`."""
         if self.start_job is None:
             return check(False)
         release_id, definitions = request.release_id, request.definitions
         if release_id + digest in self._results:
-            return self._results[release_id + digest]
+            return cast(Result, self._results[release_id + digest])
         if self.inline_check_count < MAX_INLINE_CHECKS_PER_FLUSH:
             self.inline_check_count += 1
             with suppress(TooLarge):
@@ -67,7 +72,7 @@ class CheckRunner:
             )
         raise ValidationPostponed
 
-    def finish_job(self, job: CheckJob, result: Refusal | None) -> None:
+    def finish_job(self, job: CheckJob, result: object) -> None:
         self.cancel_job(job)
         if len(self._results) >= MAX_RESULT_COUNT:
             del self._results[next(iter(self._results))]

@@ -1,6 +1,6 @@
 """Validation of a coordinator's prepare call. Nothing in it is taken on trust."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from hashlib import sha256
 
@@ -19,7 +19,8 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION, get_form_version
-from stickystats.query.errors import InvalidRequest
+from stickystats.query.errors import InvalidRequest, TooLarge
+from stickystats.query.events.reads import Reads
 from stickystats.query.identity import (
     get_draw_ids,
     get_network_snapshot_id,
@@ -27,7 +28,8 @@ from stickystats.query.identity import (
     get_statistic_id,
 )
 from stickystats.query.schema.model import decode_cached_schema, decode_schema
-from stickystats.query.statistics.model import Statistic
+from stickystats.query.statistics.codec import decode_statistic
+from stickystats.query.statistics.model import Statistic, find_reads
 from stickystats.query.statistics.pooled import check_mechanisms
 from stickystats.query.statistics.validation import DefinitionValidator, ValidStatistic
 from stickystats.site.commit.votes.checks import CheckRunner
@@ -38,6 +40,7 @@ from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from stickystats.site.state.spending import MAX_CLOCK_SKEW_MS
 
 MAX_DETAIL_LENGTH = 1000
+MAX_INLINE_GRAPH_BYTES = 128 << 10  # About 20 ms. A release with events has a prepare to itself.
 
 
 class RequestValidator:
@@ -76,6 +79,7 @@ class RequestValidator:
             if restricted_ids := get_restricted_ids(request.restrictions, self._site_name):
                 self._check_restrictions(dataset, snapshot, request, results, restricted_ids)
             draw_ids = get_draw_ids(dataset.lineage, snapshot, restricted_ids or statistic_ids)
+            reads = self._find_event_reads(dataset, snapshot, request, results)
             draws, statistics = [], []
             cost, charge = None, ""
             for draw_id, definition, result in zip(
@@ -84,18 +88,40 @@ class RequestValidator:
                 statistics.append(statistic := result.statistic)
                 if statistic.cost is not cost:
                     cost, charge = statistic.cost, _format_charge(statistic.cost, dataset.unit)
-                columns = tuple(sorted(result.columns | result.order_columns))
+                columns = tuple(sorted(result.columns.union(*reads) if reads else result.columns))
                 draws.append(RequestedDraw(draw_id, definition, charge, columns))
         except (InvalidRequest, *DECODE_ERRORS) as error:
             return PrepareAttempt(*header, *requester, refusal=create_refusal(error)), []
         missing_inputs = dataset.snapshots[snapshot].missing_inputs
-        if table_refusal := check_missing_inputs(snapshot, missing_inputs, results):
+        if table_refusal := check_missing_inputs(
+            snapshot, missing_inputs, [reads] if reads else draws
+        ):
             return PrepareAttempt(*header, *requester, refusal=table_refusal), []
         fields = (*header, *requester, roster_id, snapshot, tuple(draws))
         is_clock_behind = call.time_ms - time_ms > MAX_CLOCK_SKEW_MS
         day = call.time_ms // MILLISECONDS_PER_DAY if is_clock_behind else 0
         entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
         return entry, statistics
+
+    def _find_event_reads(
+        self,
+        dataset: Dataset,
+        snapshot: str,
+        request: ReleaseRequest,
+        results: list[ValidStatistic],
+    ) -> Reads | None:
+        """Return what all of the request's statistics read, unless none has events."""
+        statistics = [result.statistic for result in results]
+        if not (graphs := {item.events.graph for item in statistics if item.events}):
+            return None
+        if sum(map(len, graphs)) <= MAX_INLINE_GRAPH_BYTES:
+            return find_reads(statistics, get_validator(dataset, snapshot).schema)
+        schema = get_snapshot_schema(dataset, snapshot)
+        check = partial(_find_large_reads, schema, request.definitions)
+        result = self._checks.run_check(check, get_schema_digest(schema), request, statistics)
+        if isinstance(result, Refusal):
+            raise InvalidRequest(result.detail)
+        return result
 
     def _check_restrictions(
         self,
@@ -141,6 +167,17 @@ class RequestValidator:
             get_network_snapshot_id(network.roster_id, roster.lineage, network.snapshots),
             network.snapshots[names.index(self._site_name)],
         )
+
+
+def _find_large_reads(
+    schema: bytes, definitions: Sequence[bytes], is_inline: bool
+) -> Reads | Refusal:
+    if is_inline:
+        raise TooLarge("the event forms exceed MAX_INLINE_GRAPH_BYTES")
+    try:
+        return find_reads(list(map(decode_statistic, definitions)), decode_cached_schema(schema))
+    except InvalidRequest as error:
+        return create_refusal(error)
 
 
 def create_refusal(error: BaseException) -> Refusal:
