@@ -9,7 +9,8 @@ tables got 400.
 system. The exemption for an admitted release covered only codes that can match nobody.
 
 **Fix.** If the declarations make a request invalid for any reason, the parser canonicalizes it under its version's own
-schema, and accepts it only as a repeat of an admitted release.
+schema, and accepts it only as a repeat of an admitted release. The first version did so only if the request had no form
+under the declarations. With a second code column in both tables it has one, on the wrong column, and still got 400.
 
 **Rejected.** Ignoring such a system in the union: that changes the order of events, so replicas of two versions would
 compute different values for one draw.

@@ -90,9 +90,14 @@ def test_new_release_keeps_the_request_order_during_an_upgrade(coordinator):
     assert parse_request(coordinator, body)[1].canonical.axis_indexes == (order[::-1],)
 
 
-def test_code_declaration_keeps_a_saved_request_valid(coordinator):
+@pytest.mark.parametrize(
+    ("other_column", "message"),
+    [("", "needs one column of type code"), ('reason = { type = "code" }', "only code column")],
+)
+def test_code_declaration_keeps_a_saved_request_valid(coordinator, other_column, message):
     def create_version(declaration):
         start = 'start = { type = "date", min = 2000-01-01, max = 2030-12-31 }'
+        start += f"\n{other_column}"
         return create_schema(
             "ab",
             f'[events.diagnoses]\n{start}\ncode = {{ type = "code"{declaration} }}\n'
@@ -109,7 +114,7 @@ def test_code_declaration_keeps_a_saved_request_valid(coordinator):
     first = request_tables(coordinator, body)
     extend_schema(coordinator, create_version(', system = "icd10"'))
     assert request_tables(coordinator, body) == first
-    with pytest.raises(InvalidRequest, match="needs one column of type code"):
+    with pytest.raises(InvalidRequest, match=message):
         parse_request(coordinator, body | {"code_sets": {"some": {"codes": ["I10"]}}})
 
 

@@ -36,6 +36,7 @@ from stickystats.coordinator.state.registry.returning_rosters import list_equiva
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
+from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.statistics.codec import has_events
@@ -157,17 +158,19 @@ class BodyParser:
 
         async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
-            if cached is not None and cached.is_valid_for(version, len(schemas), pooling):
-                return cached
             schema, latest_version = get_request_schema(schemas, version), len(schemas)
-            try:
+            has_later_declarations = schema != schemas[version - 1]
+            if (
+                cached is not None
+                and cached.is_valid_for(version, latest_version, pooling)
+                and not (has_later_declarations and cached.canonical.spelling_error)
+            ):
+                return cached
+            if has_later_declarations:
+                arguments = (body, schema, schemas[version - 1], pooling, network_id)
+                result = await self._canonicalize_declared_body(caller, *arguments)
+            else:
                 result = await self._canonicalize_body(caller, body, schema, pooling)
-            except InvalidRequest as error:
-                if schema == schemas[version - 1] or isinstance(error, TooLarge):
-                    raise
-                # A later code declaration refuses it, unless it repeats an admitted release.
-                result = await self._canonicalize_body(caller, body, schemas[version - 1], pooling)
-                result = replace(result, spelling_error=str(error))
             return ParsedBody(name, pinned_id, version, schema, pooling, result, latest_version)
 
         inherited = None
@@ -317,6 +320,34 @@ class BodyParser:
             return candidates[min(admitted_ids, key=machine.archive.get_admission_order)]
         if isinstance(result, InvalidRequest):
             raise result
+        return result
+
+    async def _canonicalize_declared_body(
+        self,
+        caller: Caller,
+        body: bytes,
+        schema: bytes,
+        own_schema: bytes,
+        pooling: Pooling,
+        network_id: bytes,
+    ) -> CanonicalRequest:
+        """`schema` is `own_schema` with later code declarations, which refuse only new releases."""
+        result = None
+        try:
+            result = await self._canonicalize_body(caller, body, schema, pooling)
+            if not (detail := result.spelling_error):
+                return result
+        except TooLarge:
+            raise
+        except InvalidRequest as error:
+            detail = str(error)
+        with suppress(InvalidRequest):
+            own = await self._canonicalize_body(caller, body, own_schema, pooling)
+            release_id = get_release_id(network_id, own.statistic_ids)
+            if result is None or self._backend.machine.admission.checks.is_admitted(release_id):
+                result = replace(own, spelling_error=detail)
+        if result is None:
+            raise InvalidRequest(detail)
         return result
 
     async def _canonicalize_body(
