@@ -1,5 +1,6 @@
 """Arguments of has_code that would match nobody are refused, with the spelling to use."""
 
+from contextlib import suppress
 from itertools import product
 
 import pytest
@@ -162,3 +163,9 @@ def test_prefix_is_valid_exactly_if_a_valid_code_starts_with_it(pattern):
 def test_validating_system_refuses_a_prefix_that_ends_in_its_point():
     with pytest.raises(InvalidRequest, match=r"write has_code\(diagnoses, 'I10\*'\)"):
         build_code_test(VALIDATED, ["I10.*"])
+
+
+@pytest.mark.xfail(strict=True, reason="without a system, `I10.*` is accepted and misses I10")
+def test_undeclared_column_matches_or_refuses_a_prefix_that_ends_in_its_point():
+    with suppress(InvalidRequest):
+        assert build_code_test(PLAIN, ["I10.*"]).when_true.prefixes == ("I10",)

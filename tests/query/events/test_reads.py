@@ -4,8 +4,11 @@ import random
 from collections import Counter
 from contextlib import suppress
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from stickystats.ingest.events.thinning import thin_events
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.form import list_input_names
@@ -119,3 +122,13 @@ def test_output_is_independent_of_every_other_column(seed):
             assert values == expected or name in order_columns, (name, encoded)
             counts[values == expected] += 1
     assert counts[True] > 500 and counts[False] > 0
+
+
+@pytest.mark.xfail(strict=True, reason="thinning selects a patient's events by their codes")
+def test_thinned_dates_are_independent_of_a_code_column():
+    schema = replace(SCHEMA, tables=(SCHEMA.find_table("labs"),), max_events=4)
+    masks = [
+        thin_events(schema, {"labs": np.rec.fromarrays([range(8), codes], names="start,code")})
+        for codes in ([0] * 8, [0, 0, 0, 1, 1, 0, 0, 0])
+    ]
+    assert masks[0]["labs"].tolist() == masks[1]["labs"].tolist()
