@@ -10,3 +10,6 @@ revocation. The same check covers an expired or replaced token, and a session th
 instead of 409 `cancelled`.
 
 **Test.** `test_waiting_call_of_a_revoked_token_gets_no_document`
+
+The first fix answered a waiting `POST` with 401. The fault run then found a published release whose only calls had been rejected, since an expiry
+cancels nothing. So that `POST` gets 202 with the id, and the next poll gets 401.

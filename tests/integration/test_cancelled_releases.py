@@ -60,4 +60,5 @@ def test_waiting_call_of_a_revoked_token_gets_no_document(create_network):
         client.revoke_token("ana")
         network.start_all()
         assert network.get_release(release_id).status == 200
-        check_problem(response.result(), 401, "unauthenticated")
+        assert check_pending(response.result())["id"] == release_id
+        check_problem(network.get_release(release_id, token=token), 401, "unauthenticated")

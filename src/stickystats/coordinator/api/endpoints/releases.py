@@ -73,6 +73,11 @@ def _get_location(release_id: bytes, view: str, **query: str) -> str:
     return f"/v1/releases/{release_id.hex()}?{urlencode(query)}".removesuffix("?")
 
 
+def _create_pending_response(release_id: bytes, view: str, waiting_for: list[str]) -> ApiResponse:
+    fields = OpenRelease(id=release_id.hex(), status="pending", waiting_for=waiting_for)
+    return create_json_response(fields, 202, {"Location": _get_location(release_id, view)})
+
+
 def _parse_release_id(request: ApiRequest) -> bytes:
     if (release_id := parse_id(request.match_info["id"])) is None:
         raise Problem("not_found", "a release id has 64 hexadecimal digits")
@@ -116,11 +121,18 @@ class ReleaseHandlers:
             await self._authenticator.confirm_token(caller.token_hash)
             release_id = await self._admit_request(caller, request, key)
         request.body = b""  # A long-poll lasts minutes.
-        while isinstance(
-            result := await self._wait_for_response(caller, release_id, view, deadline_s), Redirect
-        ):
-            archive = self._backend.machine.archive
-            release_id = follow_source(archive, release_id, request.source_digest)
+        try:
+            while isinstance(
+                result := await self._wait_for_response(caller, release_id, view, deadline_s),
+                Redirect,
+            ):
+                archive = self._backend.machine.archive
+                release_id = follow_source(archive, release_id, request.source_digest)
+        except Refused as error:
+            if error.refusal.code != "unauthenticated":
+                raise
+            # A 401 would deny that the request was admitted. The poll gets it instead.
+            return _create_pending_response(release_id, view, [])
         if key is not None and request.selected_body:
             await self._check_released_key(caller, key, request.selected_body, release_id, result)
         if request.selected_body and (headers := request.selected_body.create_headers()):
@@ -266,6 +278,7 @@ class ReleaseHandlers:
         """
         if not self._backend.machine.admission.gate.is_open(command.dataset):
             await self._wait_for_gate(command, parsed, get_wait_s(request))
+            self._authenticator.check_local_token(caller.token_hash)  # A report can revoke it.
         if command.dataset in closed_datasets and not self._is_saved_or_open(command, parsed):
             return None  # The repair may have recovered this request under other definitions.
         if not parsed.is_expanded(len(request.body)):
@@ -372,10 +385,7 @@ class ReleaseHandlers:
         while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
             was_pending = True
             if waiting_for is not None:
-                fields = OpenRelease(id=release_id.hex(), status="pending", waiting_for=waiting_for)
-                return create_json_response(
-                    fields, 202, {"Location": _get_location(release_id, view)}
-                )
+                return _create_pending_response(release_id, view, waiting_for)
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
             # A revocation that precedes the release's end in the log has been applied too.
