@@ -1,5 +1,7 @@
 # A queue for a whole day
 
+This design was built, and removed before its release; see "Removal".
+
 ## Problem
 
 The queue held 8,192 requests, and its shared part was full after 74 minutes of an outage at peak. A day is 120,000
@@ -38,3 +40,16 @@ beside its request, and a restart read every definition.
 
 An analyst still has at most 512 pending releases, so a day fits only if at least 235 analysts share it. After an outage,
 an analyst with a backlog waits behind the older spilled requests of all analysts.
+
+## Removal
+
+A tester showed that one analyst could stop the coordinator through a spilled request
+([the bug](bugs/bug-spilled-request-blocks-coordinator.md)). The measurements above had used only small requests.
+
+| Option | Verdict |
+|---|---|
+| Keep a small record per spilled request, and decode its definitions only when it becomes resident | Not built. Polls, estimates, refusals, joins, cancellations and three sweeps all take a whole `Request`. The step that makes 32 requests resident would still decode up to 32 times 4 MiB in one entry, and so would a drop's sweep, whose refusals hash the definitions. A request can also have 1,024 requesters with purposes, so its other fields are not small either. |
+| **Remove the spilling** | Chosen. Every open request is in memory, so no read has a cost that depends on a request's size. It also removes the resident limit per dataset, under which the memory grew with the number of datasets. |
+
+The cost: the queue again has 0.7.0's limits, and its shared part is full after 74 minutes of an outage at peak. A
+standing approval lets the operator drop the site within that time. The last commit with the spilling is 37041862.

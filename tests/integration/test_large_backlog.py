@@ -1,9 +1,6 @@
-"""Backlogs beyond the frame limit between groups, or the resident capacity, must still drain."""
+"""Backlogs beyond the frame limit between groups must still drain."""
 
-from stickystats.coordinator.state.admission.open_requests import RESIDENT_CAPACITY
 from stickystats.runtime.net.connection import MAX_PEER_FRAME_BYTES
-from tests.support.api import build_count, check_answers, check_problem, map_concurrently
-from tests.support.network import wait_until
 
 REQUEST_COUNT = 24
 
@@ -39,27 +36,3 @@ def test_large_prepares_drain_after_a_site_outage(create_network, tmp_path):
         assert document.status == 200
         size_bytes += len(document.body)
     assert size_bytes > MAX_PEER_FRAME_BYTES
-
-
-def test_requests_beyond_the_resident_capacity_survive_a_restart_and_drain(create_network):
-    network = create_network(site_count=1, budget="rho=1000", replica_count=1, coordinator_count=1)
-    network.publish_all()
-    network.kill_node("site-01-r1")
-
-    def send_request(index):
-        statistics = [build_count(index % 100, f"0.{index // 100 + 1:03}")]
-        return statistics, network.request_release(statistics, wait_s=0).json()["id"]
-
-    map_concurrently(send_request, range(count := RESIDENT_CAPACITY.request_count))
-    (statistics, kept_id), (_, cancelled_id) = map(send_request, (count, count + 1))
-    network.kill_node(*network.urls)
-    network.start_node(*network.urls)
-    wait_until(lambda: network.call_api("GET", "/readyz").status == 200)
-    pending = network.call_api("GET", f"/v1/pending?id={kept_id}").json()
-    assert (pending["count"], pending["releases"][0]["state"]) == (count + 2, "waiting")
-    assert network.get_release(kept_id, wait_s=0).json()["waiting_for"] == ["site-01"]
-    response = network.call_api("DELETE", f"/v1/releases/{cancelled_id}")
-    assert response.status == 503 and b"is cancelled" in response.body  # No site can confirm it.
-    network.start_all()
-    check_answers(network, (statistics, network.get_release(kept_id)))
-    check_problem(network.get_release(cancelled_id), 409, "cancelled")

@@ -1,10 +1,7 @@
 """Reports what each entry of the coordinator's log changes to the models, and checks its epochs."""
 
-from msgspec.structs import replace
-
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.admission.spilled_requests import SpilledRequests
 from stickystats.coordinator.state.archive import Archive, RefusedRelease
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.state_format import decode_state
@@ -33,16 +30,7 @@ class LogObserver:
         self._unreported_sites = set()  # Since the latest cold start.
         self._epoch_count, self._has_epoch = 0, False  # Since the latest rollback.
         state = decode_state(entries[-1].state, CoordinatorState) if entries else CoordinatorState()
-        self._save_state(self._add_spilled_requests(state))
-
-    def _add_spilled_requests(self, state):
-        """The models treat them like any waiting request."""
-        records = SpilledRequests(self._records)
-        spilled = [records.get_request(item.sequence) for item, _ in records.scan_summaries(0)]
-        first_sequence = spilled[0].sequence if spilled else 0
-        require(state.first_spilled_sequence == first_sequence, "P7: a spilled request is lost")
-        self._counters["request spilled"] += bool(spilled)
-        return replace(state, requests=state.requests | {item.release_id: item for item in spilled})
+        self._save_state(state)
 
     def _save_state(self, state):
         self._epoch, self._catalogue_size = state.epoch, state.catalogue_size
@@ -56,7 +44,6 @@ class LogObserver:
 
     def inspect_entry(self, entry, state):
         self._records.update(self._history.entries[-1].writes)
-        state = self._add_spilled_requests(state)
         for item in entry.entries if isinstance(entry, commands.CloseBatch) else [entry]:
             self._inspect_command(getattr(item, "command", item), state)
         self._inspect_registry(state)

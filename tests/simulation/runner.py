@@ -30,7 +30,6 @@ from tests.simulation.simulation import Simulation
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
 SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
 PART_LIMITS = {"SIGNATURES_PER_PART": 4}
-QUEUE_LIMITS = {"RESIDENT_CAPACITY": open_requests.Capacity(2, 2**20), "RESERVED_BYTES": 0}
 SWEEP_LIMITS = {"SWEEP_STEP_REQUESTS": 1}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 DOCUMENT_LIMITS = {"PART_BYTES": 150, "MAX_PUBLISHED_BYTES": 300}
@@ -86,7 +85,6 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
                     patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),
-                    patch.dict(vars(open_requests), QUEUE_LIMITS if seed % 19 < 6 else {}),
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
                     patch.dict(LINEAGES, FORM_VERSION_2_LINEAGES if seed % 11 % 2 else {}),

@@ -15,7 +15,7 @@ class Backlog:
 
     def __init__(self, interval_s):
         self.requests, self.is_up, self.now_s, self.interval_s = {}, True, 0.0, interval_s
-        self.last_request_sequence = self.first_spilled_sequence = 0
+        self.last_request_sequence = 0
         self.admission = SimpleNamespace(open_counts=Counter(), open_network_counts={b"n": 1})
         machine = SimpleNamespace(state=self, admission=self.admission)
         self.shedder = LoadShedder(lambda: machine, lambda _: self.is_up, lambda: self.now_s)

@@ -18,7 +18,7 @@ from contextlib import contextmanager
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.state.admission.open_requests import (
     MAX_OPEN_REQUESTS_PER_ANALYST,
-    SHARED_CAPACITY,
+    SHARED_OPEN_REQUESTS,
 )
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.protocol.messages import Refusal
@@ -28,7 +28,7 @@ MIN_RUNNING_CAPACITY = 1024
 # rate delays requests instead of rejecting them.
 RUNNING_CAPACITY_S = 3.0
 THROUGHPUT_HALF_LIFE_S = 10.0
-OPEN_CAPACITY = SHARED_CAPACITY.request_count
+OPEN_CAPACITY = SHARED_OPEN_REQUESTS
 MIN_COUNTED_BACKLOG = MAX_OPEN_REQUESTS_PER_ANALYST  # A smaller backlog reaches no limit.
 RECOUNT_INTERVAL_S = 0.05
 
@@ -128,7 +128,7 @@ class LoadShedder:
                 if request.sequence > sequences.get(request.network_snapshot_id, -1)
             ]
             self._running_counts = Counter(running) + self._arriving_counts
-            if len(running) == len(state.requests) and not state.first_spilled_sequence:
+            if len(running) == len(state.requests):
                 sequences.clear()
         capacity = max(MIN_RUNNING_CAPACITY, int(RUNNING_CAPACITY_S * self._peak_throughput_per_s))
         self._running_share = compute_fair_share(self._running_counts.values(), capacity)

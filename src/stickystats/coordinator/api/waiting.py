@@ -44,7 +44,7 @@ class WaitingSites:
 
     def _get_local_sites(self, release_id: bytes) -> list[str]:
         coordinator, machine = self._backend.host.application, self._backend.machine
-        request = machine.admission.queue.find_request(release_id)
+        request = machine.state.requests.get(release_id)
         if request is None:
             return []
         sites = coordinator.get_waiting_sites(request)

@@ -116,7 +116,7 @@ class CoordinatorHealth:
     def list_samples(self) -> Iterator[Sample]:
         coordinator = self._host.application
         state = coordinator.machine.state
-        yield Sample("pending_releases", coordinator.machine.admission.queue.count_requests())
+        yield Sample("pending_releases", len(coordinator.machine.state.requests))
         yield Sample("catalogue_entries", state.catalogue_size)
         yield Sample("assembled_documents_total", self._assembler.document_count)
         yield from self._list_request_samples()

@@ -63,7 +63,7 @@ class CoordinatorMachine:
 
     def get_release(self, release_id: bytes) -> Request | ClosedRelease | None:
         """Return the open request, or else how the release last ended."""
-        return self.admission.queue.find_request(release_id) or self.archive.get_release(release_id)
+        return self.state.requests.get(release_id) or self.archive.get_release(release_id)
 
     def get_visible_release(self, release_id: bytes) -> Request | ClosedRelease | None:
         """As `get_release`, but for clients a cancelled release ends before its abort does."""
@@ -106,7 +106,6 @@ class CoordinatorMachine:
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()
             self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
-        self.admission.queue.store_spilled_requests()
 
     def _create_admission(self) -> None:
         admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission

@@ -219,7 +219,6 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     value_count: int = 0  # Per site. Used only for scheduling and for packed replies.
 
     sequence: int = 0  # Ascends in order of admission.
-    is_spilled: Since8[bool] = False  # See `admission.open_requests`.
     attempt: int = 0
     supersedes: list[int] = []  # See `drops.supersession`.
     is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
@@ -333,7 +332,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     sites: dict[str, Site] = {}
     invitations: dict[str, Invitation] = {}  # By site.
     datasets: dict[str, Dataset] = {}
-    requests: dict[bytes, Request] = {}  # By release id. Between entries, none is spilled.
+    requests: dict[bytes, Request] = {}  # By release id.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
     keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
     # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
@@ -341,7 +340,6 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rules_version: int = 0
     protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0
-    first_spilled_sequence: Since8[int] = 0  # 0 if no request is spilled.
     unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.

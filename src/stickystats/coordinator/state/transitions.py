@@ -17,7 +17,7 @@ Phase = Literal[
     "assembling", "aborting", "resolving", "closing",
 ]
 Event = Literal[
-    "budget_reserved", "quota_reserved", "site_unchecked", "site_settling", "spilled",
+    "budget_reserved", "quota_reserved", "site_unchecked", "site_settling",
     "roster_changing", "dataset_closed", "window_full", "site_down", "reserved", "activated",
     "started", "started_after_refusal", "withdrawn", "accepted", "refused", "postponed",
     "recorded", "committed", "vote_lost", "assembled", "reply_invalid", "follower_failed",
@@ -34,7 +34,6 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
         "quota_reserved": "unreserved",
         "site_unchecked": "unreserved",  # A site has yet to show that a cold start was no rollback.
         "site_settling": "unreserved",  # A returned site has yet to report what it has charged.
-        "spilled": "unreserved",  # See `admission.open_requests`.
         "roster_changing": "unreserved",  # A supersession sweep can merge it into a successor.
         "dataset_closed": "unreserved",  # From a rollback until the dataset has recovered.
         "reserved": "queued",

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.admission import open_requests
+from stickystats.coordinator.state.admission.open_requests import MAX_OPEN_BYTES
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import RefusedRelease, Saved
-from stickystats.coordinator.state.commands import CreateAnalyst, Refuse
+from stickystats.coordinator.state.commands import CancelRelease, CreateAnalyst, Refuse
 from stickystats.protocol.messages import Refusal
 from stickystats.site.state.commands import UpdatePolicy
 from tests.simulation.direct import HonestCoordinator
@@ -29,7 +29,7 @@ def run_shared_request(requesters, **policy):
         coordinator.submit(CreateAnalyst(analyst, analyst.encode()))
         command = replace(create_admit_command(analyst, PROBE_QUERIES[:1]), purpose=purpose)
         release_id = coordinator.submit(command).release_id
-        assert coordinator.application.machine.admission.queue.list_release_ids(analyst)
+        assert coordinator.application.machine.admission.queue.list_requests(analyst)
     coordinator.sites["site-a"].submit(UpdatePolicy(DATASET, **policy))
     for _ in range(8):
         coordinator.exchange_messages(500)
@@ -119,9 +119,7 @@ def test_any_number_of_keys_is_bound_until_a_refusal(log):
 
 
 @pytest.mark.parametrize("size_bytes", [1, 800_000])
-def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes, monkeypatch):
-    monkeypatch.setattr(open_requests, "SHARED_CAPACITY", open_requests.Capacity(6144, 64 * 2**20))
-    count_requests = log.machine.admission.queue.count_requests
+def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes):
     names = [f"analyst-{index}" for index in range(20)]
     for name in names:
         log.create_analyst(name)
@@ -129,12 +127,30 @@ def test_analysts_who_come_first_leave_a_share_of_the_queue(log, size_bytes, mon
     for name in names:
         refusal = None
         while refusal is None:
-            refusal = log.admit_names([f"{count_requests():0{size_bytes}}"], name).refusal
+            refusal = log.admit_names([f"{len(log.requests):0{size_bytes}}"], name).refusal
         codes.append(refusal.code)
     assert codes[0] == "rate_limited"
-    assert count_requests() >= (6144 if size_bytes == 1 else 75)
+    assert len(log.requests) >= (6144 if size_bytes == 1 else 75)
     for name in ("ada", ADMINISTRATOR):
         assert log.admit_names([name], name).refusal is None
+
+
+def test_large_backlog_is_read_and_refused_without_its_records(log, monkeypatch):
+    size_bytes = 2**21
+    outcomes = [log.admit_names([f"{index:0{size_bytes}}"]) for index in range(40)]
+    release_ids = [outcome.release_id for outcome in outcomes if outcome.refusal is None]
+    assert 0 < len(release_ids) * size_bytes <= MAX_OPEN_BYTES
+    records, read_sizes = log.machine.archive.records, []
+
+    def get_record(key, get=records.get):
+        read_sizes.append(len((value := get(key)) or b""))
+        return value
+
+    monkeypatch.setattr(records, "get", get_record)
+    for release_id in release_ids:
+        assert log.machine.get_visible_release(release_id).release_id == release_id
+        assert log.submit_command(CancelRelease("bob", release_id)).refusal.code == "forbidden"
+    assert sum(read_sizes) < size_bytes
 
 
 def test_refused_retry_releases_only_its_own_key(log):

@@ -191,8 +191,7 @@ class ReleaseHandlers:
         if result.release_id:
             network_id = self._get_network_id(release_id)
         else:
-            request = machine.admission.queue.find_request(release_id)
-            assert request is not None
+            request = machine.state.requests[release_id]
             if refusal := find_missed_refusal(machine.archive, request, caller.name):
                 raise convert_refusal(refusal)
             network_id = request.network_snapshot_id

@@ -59,16 +59,18 @@ class StatusHandlers:
 
     async def list_pending(self, request: ApiRequest) -> ApiResponse:
         caller = await self._authenticator.authenticate_caller(request)
-        queue = self._backend.machine.admission.queue
-        release_ids = queue.list_release_ids(None if caller.is_administrator else caller.name)
-        count = queue.payer_counts.total() if caller.is_administrator else len(release_ids)
-        if id_prefix := request.query.get("id", "").lower():
-            release_ids = [item for item in release_ids if item.hex().startswith(id_prefix)]
-        requests = map(queue.find_request, release_ids)
-        pending: Iterable[Request] = (item for item in requests if item and item.active_requesters)
+        machine = self._backend.machine
+        pending: Iterable[Request]
+        if caller.is_administrator:
+            pending = (item for item in machine.state.requests.values() if item.active_requesters)
+            count = machine.admission.open_counts.total()
+        else:
+            pending = machine.admission.queue.list_requests(caller.name)
+            count = len(pending)
         selected = None
-        if id_prefix:
-            selected = next(iter(pending), None)
+        if id_prefix := request.query.get("id", "").lower():
+            matches = (item for item in pending if item.release_id.hex().startswith(id_prefix))
+            selected = next(matches, None)
             pending = [selected] if selected else []
         down_sites = self._get_down_sites()
         releases = [

@@ -51,14 +51,14 @@ class Cancellations:
 
     def check_gate(self, release_id: bytes) -> None:
         """Raise `Refused` if the outcome of a cancellation could depend on lost entries."""
-        if (request := self._queue.find_request(release_id)) is not None:
+        if (request := self._state.requests.get(release_id)) is not None:
             self._gate.check_dataset(request.dataset)
         elif not isinstance(self._archive.get_release(release_id), Saved):
             self._gate.check_all_datasets()
 
     def list_confirming_sites(self, release_id: bytes) -> Collection[str]:
         """Return the sites whose reports a request for the release awaits after a cold start."""
-        if (request := self._queue.find_request(release_id)) is None:
+        if (request := self._state.requests.get(release_id)) is None:
             return list(self._state.sites)
         return self._archive.get_network(request.network_snapshot_id).record.sites
 
@@ -67,7 +67,7 @@ class Cancellations:
         analyst, release_id = command.analyst, command.release_id
         if self._state.rules_version >= 3:
             self.check_gate(release_id)
-        request = self._queue.load_request(release_id) or self._archive.get_release(release_id)
+        request = self._state.requests.get(release_id) or self._archive.get_release(release_id)
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         if isinstance(request, RefusedRelease):

@@ -126,7 +126,7 @@ class Catalogue:
         if not document:
             self.add_entry(request, None, request.network_snapshot_id)
         else:
-            if (pending := self._queue.load_request(request.release_id)) is not None:
+            if (pending := self._state.requests.get(request.release_id)) is not None:
                 if pending.attempt:
                     self._ledger.refund(pending)
                 self._queue.remove_request(pending)

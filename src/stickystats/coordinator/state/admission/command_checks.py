@@ -4,7 +4,6 @@ from stickystats.coordinator.state.accounting.restrictions import (
     list_older_schemas,
 )
 from stickystats.coordinator.state.admission.group_versions import check_group_versions
-from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.admission.pooled import PooledMechanisms
 from stickystats.coordinator.state.archive import (
     Archive,
@@ -36,13 +35,11 @@ class CommandChecks:
         state: CoordinatorState,
         archive: Archive,
         registry: Registry,
-        queue: OpenRequests,
         mechanisms: PooledMechanisms,
     ) -> None:
         self._state = state
         self._archive = archive
         self._registry = registry
-        self._queue = queue
         self._mechanisms = mechanisms
 
     def resolve_network(self, command: Admit) -> bytes:
@@ -111,7 +108,7 @@ class CommandChecks:
         Version 0.6.0's repair stored each context from which a release might have been inherited.
         So it yields to a release from before the rollback or the recovery.
         """
-        if self._queue.find_request(own_id) is not None:
+        if own_id in self._state.requests:
             return bool(self._archive.list_inherited_contexts(own_id))
         own, recovered = map(self._archive.get_release, (own_id, recovered_id))
         if not isinstance(own, Saved) or not isinstance(recovered, Saved):
@@ -120,13 +117,13 @@ class CommandChecks:
 
     def is_admitted(self, release_id: bytes) -> bool:
         """Return whether the release is open, saved or superseded."""
-        return self._queue.find_request(release_id) is not None or isinstance(
+        return release_id in self._state.requests or isinstance(
             self._archive.get_release(release_id), Saved | Redirect
         )
 
     def is_live(self, release_id: bytes) -> bool:
         """Return whether the release is saved, or open and not withdrawn. A redirect is neither."""
-        if (request := self._queue.find_request(release_id)) is not None:
+        if (request := self._state.requests.get(release_id)) is not None:
             return request.withdrawal is None
         return isinstance(self._archive.get_release(release_id), Saved)
 

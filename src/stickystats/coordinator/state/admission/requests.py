@@ -75,7 +75,7 @@ class Admission:
         self.ledger = self._ledger_class(state, archive)
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
-        self.checks = CommandChecks(state, archive, registry, self.queue, self.mechanisms)
+        self.checks = CommandChecks(state, archive, registry, self.mechanisms)
         self.catalogue = self._catalogue_class(
             state, archive, registry, self.queue, self.ledger, self.mechanisms, self.retry_waiting
         )
@@ -196,7 +196,7 @@ class Admission:
         return is_sweeping and self.supersession.needs_dropped_site(request)
 
     def _join_or_open_request(self, request: Request, command: Admit) -> Request:
-        existing = self.queue.load_request(request.release_id)
+        existing = self._state.requests.get(request.release_id)
         try:
             if existing is not None:
                 self._join_request(existing, request, command)
@@ -262,7 +262,6 @@ class Admission:
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
-        request.is_spilled = self.queue.should_spill(request)
         self._reserve_new_request(request)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
@@ -289,7 +288,6 @@ class Admission:
             "site_unchecked": not is_confirmed,
             "site_settling": dataset.is_settling,
             "roster_changing": dataset.supersession_sweep,
-            "spilled": request.is_spilled,
         }
         if must_wait("unreserved", conditions):
             return False

@@ -9,8 +9,7 @@ from stickystats.coordinator.state.model import CoordinatorState
 
 def can_continue_sweeps(state: CoordinatorState, admission: Admission) -> bool:
     return admission.cancellations.can_continue_revocation_sweeps() or any(
-        dataset.can_continue_sweep or admission.queue.can_restore_request(name)
-        for name, dataset in state.datasets.items()
+        dataset.can_continue_sweep for dataset in state.datasets.values()
     )
 
 
@@ -24,8 +23,6 @@ def continue_sweeps(state: CoordinatorState, admission: Admission, *, only_new: 
         admission.supersession.continue_sweep(name)
         if dataset.supersession_sweep is not None:
             continue
-        for request in () if only_new else admission.queue.restore_requests(name):
-            admission.retry_request(request)
         if dataset.needs_retry and dataset.retry_sweep is None:
             dataset.needs_retry, dataset.retry_sweep = False, admission.queue.create_sweep()
         if (sweep := dataset.retry_sweep) is not None:

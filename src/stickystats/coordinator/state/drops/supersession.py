@@ -146,7 +146,7 @@ class Supersession:
             return
         predecessors = [old]
         # Two requests that differed only in the dropped site's snapshot become one.
-        if (existing := self._queue.load_request(request.release_id)) is not None:
+        if (existing := self._state.requests.get(request.release_id)) is not None:
             if existing.attempt:
                 self._ledger.refund(existing)
                 if not existing.requesters[0].is_cancelled:
