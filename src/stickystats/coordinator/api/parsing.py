@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.api.cheapest_forms import FormCombiner, find_repeated_form
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.requests import parse_id
@@ -33,6 +34,7 @@ from stickystats.coordinator.state.archive import (
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
+from stickystats.coordinator.state.registry.site_counts import list_site_counts
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
 from stickystats.query.events.vocabulary import VocabularySource, get_unavailable_vocabulary
@@ -82,6 +84,7 @@ class BodyParser:
         self._queues = queues
         self._get_vocabulary = get_vocabulary
         self._axis_orders = AxisOrderSelector(backend, queues)
+        self._combiner = FormCombiner(backend, queues)
 
     async def build_command(
         self, caller: Caller, request: ApiRequest, idempotency_key: str | None = None
@@ -154,9 +157,11 @@ class BodyParser:
             raise
         record = machine.archive.get_network(network_id).record
         version = record.schema_version if record.dataset == name else len(schemas)
-        site_count, cached = record.context[1], parsed
+        cached = parsed
 
-        async def parse_body(mechanism: PooledMechanism) -> ParsedBody:
+        async def parse_body(
+            mechanism: PooledMechanism | None, site_count: int = record.context[1]
+        ) -> ParsedBody:
             pooling = Pooling(dataset.unit, site_count, mechanism, form_version)
             schema, latest_version = get_request_schema(schemas, version), len(schemas)
             has_later_declarations = schema != schemas[version - 1]
@@ -179,7 +184,7 @@ class BodyParser:
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
             if record.dataset == name:
-                parsed = await self._axis_orders.select_form(caller.name, parsed, network_id)
+                parsed = await self._select_form(target, parsed, network_id, parse_body)
         request.selected_body, canonical = parsed, parsed.canonical
         if canonical.size_error and not isinstance(
             self._backend.machine.archive.get_release(parsed.get_release_id(network_id)), Saved
@@ -211,6 +216,34 @@ class BodyParser:
             site_event_count=site_event_count if parsed.is_pooled else None,
         )
         return await self._add_restrictions(caller, command, parsed, network_id), parsed
+
+    async def _select_form(
+        self,
+        target: Admit,
+        parsed: ParsedBody,
+        network_id: bytes,
+        parse_body: Callable[[None, int], Awaitable[ParsedBody]],
+    ) -> ParsedBody:
+        """Select the order of each statistic's axes, and the site count of its margin."""
+        machine, analyst = self._backend.machine, target.analyst
+        site_counts = [parsed.pooling.site_count]
+        if parsed.canonical.has_margin and not parsed.is_pooled:
+            record = machine.archive.get_network(network_id).record
+            dataset = machine.state.datasets[parsed.dataset]
+            site_counts = list_site_counts(machine.archive, dataset, record)
+        forms = []
+        for site_count in site_counts:
+            form = parsed
+            if site_count != parsed.pooling.site_count:
+                try:
+                    form = parsed.replace_canonical((await parse_body(None, site_count)).canonical)
+                except InvalidRequest:
+                    continue  # No cost gives that many sites the margin.
+            forms.append(await self._axis_orders.select_form(analyst, form, network_id))
+        if len(forms) == 1:
+            return forms[0]
+        repeated = find_repeated_form(self._backend.machine, target, forms, network_id)
+        return repeated or await self._combiner.combine_forms(analyst, forms, network_id)
 
     async def _add_restrictions(
         self, caller: Caller, command: Admit, parsed: ParsedBody, network_id: bytes

@@ -37,7 +37,7 @@ _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
-_EQUAL_ROSTERS = b"E"
+_EQUAL_ROSTERS, _EARLIER_SITE_COUNTS = b"E", b"M"
 _ABORTED_KEYS = b"F"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
@@ -224,6 +224,14 @@ class Archive:
     def _list_roster_ids(self, members_id: bytes) -> list[bytes]:
         record = self._records.get(_EQUAL_ROSTERS + members_id)
         return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
+
+    def list_earlier_site_counts(self, roster_id: bytes) -> list[int]:
+        """Return the sizes of the larger rosters that preceded this one, newest first."""
+        record = self._records.get(_EARLIER_SITE_COUNTS + roster_id)
+        return msgspec.msgpack.decode(record, type=list[int]) if record else []
+
+    def put_earlier_site_counts(self, roster_id: bytes, site_counts: list[int]) -> None:
+        self._records.put(_EARLIER_SITE_COUNTS + roster_id, encode(site_counts))
 
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:

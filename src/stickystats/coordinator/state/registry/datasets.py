@@ -11,6 +11,7 @@ from stickystats.coordinator.state.registry.analysts import Analysts, parse_quot
 from stickystats.coordinator.state.registry.returning_rosters import index_rosters
 from stickystats.coordinator.state.registry.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.registry.sign_on import SignOn
+from stickystats.coordinator.state.registry.site_counts import record_site_counts
 from stickystats.coordinator.state.registry.sites import (
     invite_site,
     is_removed,
@@ -233,6 +234,7 @@ class Registry:
         if is_activated:
             if self._state.rules_version >= 3:
                 index_rosters(self._archive, dataset.roster_id, roster_id)
+                record_site_counts(self._archive, dataset.roster_id, roster_id)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})

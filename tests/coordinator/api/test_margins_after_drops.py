@@ -1,0 +1,113 @@
+"""After a drop, a new margin has the smaller roster's cost, and a drawn one costs nothing."""
+
+import pytest
+
+from stickystats.coordinator.state.registry.default_margin import get_default_margin
+from stickystats.privacy.amounts import parse_amount
+from tests.support.coordinator_log import DATASET, SITES, CoordinatorLog, build_admit_command
+
+ROTATING_SITE, OTHER_SITE, _ = SITES
+EVERYBODY, ADULTS = {"margin": 30}, {"margin": 30, "where": "age > 17"}
+COSTS = {2: "0.005", 3: "0.0063"}  # Of that margin, by site count.
+
+
+def build_command(log, *statistics, key=None, **fields):
+    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | item for item in statistics]}
+    return build_admit_command(log, body | fields, key=key)
+
+
+def publish_counts(log, *statistics, **fields):
+    """Return the release id, and what `OTHER_SITE` pays for it."""
+    charged = log.dataset.get_charged_amount(OTHER_SITE)
+    outcome = log.submit_command(build_command(log, *statistics, **fields))
+    assert outcome.refusal is None
+    if outcome.release_id in log.requests:
+        log.decide_release(outcome.release_id)
+        log.publish_release(outcome.release_id)
+    return outcome.release_id, log.dataset.get_charged_amount(OTHER_SITE) - charged
+
+
+def approve_active_roster(log):
+    for site in SITES:
+        log.update_policy(site, max_dropped_sites=1, approved_roster_id=log.dataset.roster_id)
+
+
+def drop_sites(log, site_count=2):
+    log.change_roster(SITES[:site_count])
+    log.finish_roster_change()
+
+
+@pytest.fixture
+def log():
+    return CoordinatorLog()
+
+
+@pytest.fixture
+def standing_log(log):
+    approve_active_roster(log)
+    drop_sites(log)
+    assert log.dataset.missing_sites
+    return log
+
+
+def test_default_margin_has_its_stated_cost_after_a_drop_becomes_permanent(standing_log):
+    approve_active_roster(log := standing_log)
+    default = get_default_margin(log.machine, DATASET)
+    assert publish_counts(log, {"margin": default.margin})[1] == parse_amount(default.cost)
+    log.rotate_snapshot(ROTATING_SITE, "s1")
+    assert publish_counts(log, {"margin": default.margin})[1] == 0
+
+
+def test_margin_of_a_standing_drop_stays_free_once_the_drop_is_permanent(standing_log):
+    release_id, cost = publish_counts(log := standing_log, EVERYBODY)
+    assert cost == parse_amount(COSTS[3])
+    approve_active_roster(log)
+    assert publish_counts(log, EVERYBODY) == (release_id, 0)
+    log.rotate_snapshot(ROTATING_SITE, "s1")
+    assert publish_counts(log, EVERYBODY)[1] == 0
+
+
+def test_only_a_new_statistic_pays_after_a_manual_drop(log):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    release_id, cost = publish_counts(log, EVERYBODY, ADULTS)
+    assert cost == parse_amount(COSTS[2])
+    assert publish_counts(log, EVERYBODY, ADULTS) == (release_id, 0)
+
+
+def test_margin_stays_free_through_two_drops(log):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    drop_sites(log, 1)
+    assert build_command(log, EVERYBODY).costs == (f"rho={COSTS[3]}",)
+
+
+def test_margin_gets_the_lower_cost_once_no_site_holds_its_draw(log):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    for site in SITES[:2]:
+        log.rotate_snapshot(site, "s1")
+    assert publish_counts(log, EVERYBODY)[1] == parse_amount(COSTS[2])
+
+
+def test_repeat_keeps_its_release_after_another_sufficient_one(log):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    release_id, _ = publish_counts(log, EVERYBODY)
+    publish_counts(log, {"rho": COSTS[2]})
+    assert publish_counts(log, EVERYBODY) == (release_id, 0)
+
+
+def test_key_keeps_its_release_if_a_later_one_is_saved_first(log):
+    drop_sites(log)
+    release_id = log.submit_command(build_command(log, EVERYBODY, key="key")).release_id
+    publish_counts(log, {"rho": COSTS[3]})
+    assert log.submit_command(build_command(log, EVERYBODY, key="key")).release_id == release_id
+
+
+def test_pinned_repeat_finds_the_lower_cost_after_a_later_roster_change(standing_log):
+    approve_active_roster(log := standing_log)
+    pin = log.dataset.network_snapshot_id.hex()
+    release_id, _ = publish_counts(log, EVERYBODY)
+    log.change_roster(SITES)
+    assert publish_counts(log, EVERYBODY, snapshot=pin) == (release_id, 0)
