@@ -35,3 +35,5 @@ would avoid the stop, which is allowed to be short instead.
 
 The link check cannot stop a replica whose old `node.toml` lists only itself, since that replica needs no link. So each data
 directory records the largest replica count that it was used with, and a boot with fewer peers is refused.
+
+The command was removed before its release: see [fixed-group-size.md](fixed-group-size.md).

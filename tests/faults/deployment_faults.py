@@ -7,39 +7,11 @@ from contextlib import ExitStack, contextmanager
 from msgspec.structs import replace
 
 from stickystats.cluster.monitoring.status import list_nodes
-from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.runtime.config import COORDINATOR_GROUP, write_config
 from stickystats.runtime.files import write_private_file
 from tests.faults.injector import ISOLATION_DURATIONS_S, Injector
-from tests.support.network import run_command, wait_until
+from tests.support.network import wait_until
 from tests.support.organisations import start_proxy
-
-GROWN_REPLICA_COUNT = 5
-# A site assumes that the replicas of one host see the same source files.
-ADDED_HOSTS = ("127.0.0.4", "127.0.0.5")
-COORDINATOR_OPTIONS = ("--site-addresses", "--api-addresses")
-
-
-@contextmanager
-def grow_group(injector: Injector, group: str) -> Iterator[list[str]]:
-    """Grow a group to five replicas, unless it has them. Then kill two of the first three."""
-    network, directory = injector.network, injector.network.directory / group
-    old_nodes = network.get_names(group)
-    if len(old_nodes) < GROWN_REPLICA_COUNT:
-        arguments = []
-        for option in ("--addresses", *COORDINATOR_OPTIONS * (group == COORDINATOR_GROUP)):
-            pairs = zip(ADDED_HOSTS, allocate_ports(2), strict=True)
-            arguments += [option, ",".join(f"{host}:{port}" for host, port in pairs)]
-        run_command("cluster", "down", directory)
-        run_command("cluster", "grow", directory, *arguments)
-        network.nodes = network.nodes | {node.name: node for node in list_nodes(directory)}
-        if group == COORDINATOR_GROUP:
-            new_urls = [f"https://{address}" for address in arguments[-1].split(",")]
-            network.urls |= zip(network.get_names(group)[-2:], new_urls, strict=True)
-            injector.operator.reconnect_client()
-        injector.start_group(group)
-    network.kill_node(*injector.random.sample(old_nodes[:3], 2))
-    yield network.get_names(group)
 
 
 @contextmanager
@@ -65,4 +37,4 @@ def interrupt_proxy(injector: Injector, site: str) -> Iterator[list[str]]:
     yield nodes
 
 
-DEPLOYMENT_FAULTS: dict[str, Callable] = {"grow": grow_group, "interrupt_proxy": interrupt_proxy}
+DEPLOYMENT_FAULTS: dict[str, Callable] = {"interrupt_proxy": interrupt_proxy}

@@ -178,6 +178,20 @@ async def test_replicas_exchange_ordered_frames_of_any_size(deployment):
     await first_listener.expect_events(("site-01-r2", b"reply"))
 
 
+@pytest.mark.parametrize("edited_name", ["site-01-r1", "site-01-r2"])
+@run_in_loop
+async def test_replicas_that_list_different_peers_do_not_link(deployment, edited_name, caplog):
+    [port], transports = allocate_ports(1), []
+    for name in ("site-01-r1", "site-01-r2"):
+        added_peers = {"site-01-r0": f"127.0.0.1:{port}"} if name == edited_name else {}
+        peers = deployment.load_config(name).peers | added_peers
+        transports.append(await deployment.start_node(name, peers=peers))
+    while not any("list different peers" in str(vars(record)) for record in caplog.records):
+        await asyncio.sleep(0.01)
+    dialer, dialer_listener = transports[0]
+    assert not dialer.get_connected_peers() and dialer_listener.events.empty()
+
+
 @run_in_loop
 async def test_frames_survive_every_split_of_the_stream(deployment):
     payloads = [b"", b"a", b"bcdefg"]

@@ -32,7 +32,6 @@ from stickystats.runtime.config import (
     write_config,
 )
 from stickystats.runtime.genesis import read_genesis
-from stickystats.runtime.group_size import check_group_size
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
 from stickystats.runtime.net.connection import create_tls_context
@@ -106,7 +105,6 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
     configure_logging(config.name, config.log_level, config_path.with_name(LOG_NAME))
     try:
         _check_data_directory(config.data_directory)
-        check_group_size(config)
         restart = uvloop.run(_run_service(config_path, config, overrides_quorum))
     except (DamagedState, RestartRequired) as error:
         logger.error("restarting to recover: %s", error)

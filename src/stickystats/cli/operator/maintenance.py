@@ -7,7 +7,7 @@ import typer
 
 from stickystats.cli.common.confirmation import YesOption, confirm_action
 from stickystats.cli.common.messages import escape_controls, print_warning
-from stickystats.cli.common.options import ClusterDirectory, RemovedSitesOption, parse_hosts
+from stickystats.cli.common.options import ClusterDirectory, RemovedSitesOption
 from stickystats.client.columns import format_value
 from stickystats.client.configuration import CONFIG_VARIABLE
 
@@ -136,28 +136,6 @@ def accept_store(
 
     store_acceptance.accept_store(directory, dataset, snapshot, confirm_risk)
     print("The store is accepted.")
-
-
-@app.command("grow")
-def grow_group(
-    directory: Annotated[Path, typer.Argument(help="A site's or the coordinator's directory.")],
-    addresses: Annotated[
-        str, typer.Option(metavar="HOST:PORT,HOST:PORT", help="The new replicas' group ports.")
-    ],
-    site_addresses: Annotated[
-        str | None, typer.Option(help="Coordinator: where sites reach them.")
-    ] = None,
-    api_addresses: Annotated[
-        str | None, typer.Option(help="Coordinator: where analysts reach them.")
-    ] = None,
-) -> None:
-    """Add two replicas to a stopped group of one or three."""
-    from stickystats.cluster.provisioning import growth
-
-    lists = [parse_hosts(text) or () for text in (addresses, site_addresses, api_addresses)]
-    print(f"Added {', '.join(growth.grow_group(directory, *lists))}.")
-    print("On several machines, copy group.toml, each node.toml and the new directories to theirs.")
-    print(f"Next, on each machine: stickystats cluster up {directory}")
 
 
 @app.command("replace")
