@@ -133,3 +133,52 @@ def test_damage_after_a_first_scan_fails_the_next_scan(directory, tmp_path):
     path.write_bytes(content)
     with pytest.raises(DamagedStore, match="does not match its checksum"):
         check_event_counts(store, "points")
+
+
+def open_store_with_full_cache(directory):
+    cache = TableCache(limit_bytes := (directory / ROWS_NAME).stat().st_size)
+    (store := open_store(directory, cache)).load()
+    assert cache.get_size_bytes() == limit_bytes
+    return store, cache, limit_bytes
+
+
+def test_base_evicts_idle_tables_before_it_is_read(directory, monkeypatch):
+    store, cache, limit_bytes = open_store_with_full_cache(directory)
+    read_parts, sizes_bytes = table_cache.read_parts, []
+
+    def record_size(*arguments):
+        tables = store._file.tables.values()
+        sizes_bytes.append(sum(table.size_bytes for table in tables if table.is_loaded))
+        read_parts(*arguments)
+
+    monkeypatch.setattr(table_cache, "read_parts", record_size)
+    (other_store := open_store(directory, cache)).evaluate([])
+    assert other_store.is_loaded and cache.get_size_bytes() <= limit_bytes
+    assert sizes_bytes[0] + 2 * get_size_bytes(directory, "") <= limit_bytes
+    check_event_counts(store, *TABLES)
+
+
+def test_tables_that_a_base_could_not_evict_are_evicted_after_their_readers(directory):
+    store, cache, limit_bytes = open_store_with_full_cache(directory)
+    tables = list(store._file.tables.values())
+    points = store._file.tables["points"]
+    with cache.pin_tables([points], is_delayed=False), cache.pin_tables(tables, is_delayed=False):
+        (other_store := open_store(directory, cache)).evaluate([])
+        assert all(table.is_loaded for table in tables)
+    assert other_store.is_loaded and cache.get_size_bytes() <= limit_bytes
+
+
+def test_base_keeps_a_table_whose_request_is_loading_another(directory, monkeypatch):
+    store, other_stores = open_store(directory, cache := TableCache(limit_bytes=1)), []
+    check_event_counts(store, "points")
+    read_parts = table_cache.read_parts
+
+    def load_base_concurrently(path, content, parts):
+        if parts[0].table:
+            other_stores.append(open_store(directory, cache))
+            other_stores[-1].evaluate([])
+        read_parts(path, content, parts)
+
+    monkeypatch.setattr(table_cache, "read_parts", load_base_concurrently)
+    check_event_counts(store, *TABLES)
+    assert len(other_stores) == 1

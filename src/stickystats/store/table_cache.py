@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from weakref import WeakSet
@@ -46,12 +46,14 @@ class TableCache:
     def __init__(self, limit_bytes: int = sys.maxsize) -> None:
         self._limit_bytes = limit_bytes
         self._segments: WeakSet[Segment] = WeakSet()
+        self._loading_bytes = 0
         self._condition = threading.Condition()
         self._load_lock = threading.Lock()
 
     def get_size_bytes(self) -> int:
+        """Return the size of the segments that are loaded or being loaded."""
         with self._condition:
-            return sum(segment.size_bytes for segment in self._segments if segment.is_loaded)
+            return self._loading_bytes + sum(it.size_bytes for it in self._segments if it.is_loaded)
 
     def load_base(self, segment: Segment, is_delayed: bool) -> None:
         """It is never evicted. Releases without events need it, so it waits for no table."""
@@ -70,50 +72,78 @@ class TableCache:
     @contextmanager
     def pin_tables(self, tables: Sequence[Segment], is_delayed: bool) -> Iterator[None]:
         """Keep `tables` in memory until the block ends. Raises DamagedStore."""
-        with self._condition:
-            if is_loaded := all(table.is_loaded for table in tables):
-                self._count_readers(tables, 1)
-        if not is_loaded:
-            with self._load_lock:
-                self._evict_tables(tables)
-                self._load_segments(tables, is_delayed)
-                self._count_readers(tables, 1)
+        with ExitStack() as cleanup:
+            with self._condition:
+                if is_loaded := all(table.is_loaded for table in tables):
+                    cleanup.enter_context(self._register_reader(tables))
+            if not is_loaded:
+                with self._load_lock:
+                    cleanup.enter_context(self._register_reader(tables))
+                    self._evict_tables(tables)
+                    self._load_segments(tables, is_delayed)
+            yield
+
+    @contextmanager
+    def _register_reader(self, tables: Sequence[Segment]) -> Iterator[None]:
+        self._count_readers(tables, 1)
         try:
             yield
         finally:
-            self._count_readers(tables, -1)
+            with self._condition:
+                self._count_readers(tables, -1)
+                # A base that was loaded meanwhile could not evict the tables that had readers.
+                self._evict_idle_tables(tables)
+
+    def _select_excess_tables(self, needed: Sequence[Segment], added_bytes: int) -> list[Segment]:
+        """Return the least recently used; those with readers only if the others are too few."""
+        excess_bytes, selected = self.get_size_bytes() + added_bytes - self._limit_bytes, []
+        for table in sorted(self._segments, key=lambda it: (it.reader_count > 0, it.used_at_s)):
+            is_evictable = table.is_loaded and table.parts[0].table and table not in needed
+            if is_evictable and excess_bytes > 0:
+                excess_bytes -= table.size_bytes
+                selected.append(table)
+        return selected
 
     def _evict_tables(self, needed: Sequence[Segment]) -> None:
-        """Evict the least recently used, and wait for readers only if the others are too few."""
+        """Wait for the readers of the evicted tables. The caller holds `_load_lock`."""
         with self._condition:
             missing_bytes = sum(table.size_bytes for table in needed if not table.is_loaded)
-            excess_bytes = self.get_size_bytes() + missing_bytes - self._limit_bytes
-            evicted = []
-            for table in sorted(self._segments, key=lambda it: (it.reader_count > 0, it.used_at_s)):
-                is_evictable = table.is_loaded and table.parts[0].table and table not in needed
-                if is_evictable and excess_bytes > 0:
-                    table.is_loaded = False  # So new readers cannot prolong the wait.
-                    excess_bytes -= table.size_bytes
-                    evicted.append(table)
+            for table in (evicted := self._select_excess_tables(needed, missing_bytes)):
+                table.is_loaded = False  # So new readers cannot prolong the wait.
             self._condition.wait_for(lambda: not any(table.reader_count for table in evicted))
         for table in evicted:
             table.discard_content()
 
+    def _evict_idle_tables(self, retained: Sequence[Segment] = ()) -> None:
+        """Wait for no reader and no load. The caller holds `_condition`, so no reload can start."""
+        for table in self._select_excess_tables(retained, 0):
+            if not table.reader_count:
+                table.is_loaded = False
+                table.discard_content()
+
     def _load_segments(self, segments: Sequence[Segment], is_delayed: bool) -> None:
-        segments = [segment for segment in segments if not segment.is_loaded]
+        with self._condition:
+            segments = [segment for segment in segments if not segment.is_loaded]
+            size_bytes = sum(segment.size_bytes for segment in segments)
+            self._loading_bytes += size_bytes
+            self._evict_idle_tables()
         try:
             for segment in segments:
                 read_parts(segment.path, segment.content, segment.parts)
+            if is_delayed:  # Before any other request can use them.
+                time.sleep(sample_delay_s(sum(segment.patient_time_s for segment in segments)))
         except BaseException:
             for segment in segments:
                 segment.discard_content()
+            with self._condition:
+                self._loading_bytes -= size_bytes
             raise
-        if is_delayed:  # Before any other request can use them.
-            time.sleep(sample_delay_s(sum(segment.patient_time_s for segment in segments)))
         with self._condition:
+            self._loading_bytes -= size_bytes
             for segment in segments:
                 segment.is_loaded, segment.used_at_s = True, time.monotonic()
             self._segments.update(segments)
+            self._evict_idle_tables()  # A preloaded table, if a base has taken its memory.
 
     def _count_readers(self, tables: Sequence[Segment], added_count: int) -> None:
         with self._condition:
