@@ -181,24 +181,35 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
         offer["roster"]["is_optional"] = approval.is_optional
     if approval.schemas:
         count = approval.previous_schema_count
-        schema = _describe_schema(approval.schemas[-1])
-        previous = _describe_schema(approval.schemas[count - 1]) if count else {}
-        offer["schema"] = {
-            "version": len(approval.schemas),
-            "key": schema["key"],
-            "columns": _compare_columns(_list_declarations(previous), _list_declarations(schema)),
-            "max_row_codes": schema["max_row_codes"],
-            "previous_max_row_codes": previous.get("max_row_codes"),
-            "event_settings": _compare_fields(
-                _get_event_settings(previous), _get_event_settings(schema)
-            ),
-        }
+        schemas = [{}, *map(_describe_schema, approval.schemas)]
+        offer["schema"] = _compare_schemas(schemas[count], schemas[-1], len(approval.schemas))
+        # The approval accepts each of these, even a setting that a later one reverts.
+        offer["schema_versions"] = [
+            _compare_schemas(schemas[version - 1], schemas[version], version)
+            for version in range(count + 1, len(schemas))
+        ]
     return offer
 
 
 def _describe_schema(encoded: bytes) -> dict[str, Any]:
-    schema = decode_schema(encoded)
-    return {**msgspec.json.decode(encode_schema(schema)), "max_row_codes": schema.max_row_codes}
+    return {**SETTING_DEFAULTS, **msgspec.json.decode(encode_schema(decode_schema(encoded)))}
+
+
+def _compare_schemas(
+    previous: dict[str, Any], schema: dict[str, Any], version: int
+) -> dict[str, Any]:
+    """`previous` is empty for a first version. A field without its own key is a setting."""
+    settings = _compare_fields(previous or schema | SETTING_DEFAULTS, schema)
+    for name in ("columns", "events", "max_row_codes"):
+        settings.pop(name, None)
+    return {
+        "version": version,
+        "key": schema["key"],
+        "columns": _compare_columns(_list_declarations(previous), _list_declarations(schema)),
+        "max_row_codes": schema["max_row_codes"],
+        "previous_max_row_codes": previous.get("max_row_codes"),
+        "event_settings": settings,
+    }
 
 
 def _list_declarations(schema: dict[str, Any]) -> dict[str, Any]:
@@ -206,11 +217,6 @@ def _list_declarations(schema: dict[str, Any]) -> dict[str, Any]:
     tables = schema.get("events", {})
     columns = {f"{table}.{name}": it for table in tables for name, it in tables[table].items()}
     return {**schema.get("columns", {}), **columns}
-
-
-def _get_event_settings(schema: dict[str, Any]) -> dict[str, Any]:
-    names = ("observation_periods", "max_events", "excess_events")
-    return {name: schema.get(name, SETTING_DEFAULTS[name]) for name in names}
 
 
 def _describe_roster(previous: Roster | None, roster: Roster) -> dict[str, Any]:
@@ -232,26 +238,34 @@ def _describe_roster(previous: Roster | None, roster: Roster) -> dict[str, Any]:
 
 def _compare_columns(previous: dict[str, Any], columns: dict[str, Any]) -> list[dict[str, Any]]:
     """Return the columns that are new or differ, with the category values that they gain."""
-    return [
-        {
-            "name": name,
-            "definition": fields,
-            "changed_fields": _compare_fields(previous.get(name, fields), fields),
-            "added_values": fields.get("values", [])[len(previous[name].get("values", [])) :]
-            if name in previous
-            else None,
-        }
-        for name, fields in columns.items()
-        if previous.get(name) != fields
-    ]
+    changes = []
+    for name, fields in columns.items():
+        if (old_fields := previous.get(name)) == fields:
+            continue
+        changed_fields, added_values = _compare_fields(old_fields or fields, fields), None
+        if old_fields is not None:
+            old_values, values = old_fields.get("values", []), fields.get("values", [])
+            known_values = set(old_values)
+            added_values = [value for value in values if value not in known_values]
+            if values == old_values + added_values:
+                changed_fields.pop("values", None)
+        changes.append(
+            {
+                "name": name,
+                "definition": fields,
+                "changed_fields": changed_fields,
+                "added_values": added_values,
+            }
+        )
+    return changes
 
 
 def _compare_fields(previous: dict[str, Any], fields: dict[str, Any]) -> dict[str, Any]:
-    """Return the old and the new value of each field that differs, except `values`."""
+    """Return the old and the new value of each field that differs."""
     return {
         key: {"old": previous.get(key), "new": fields.get(key)}
         for key in previous | fields
-        if key != "values" and previous.get(key) != fields.get(key)
+        if previous.get(key) != fields.get(key)
     }
 
 
@@ -270,7 +284,7 @@ def _print_offer(offer: dict[str, Any]) -> None:
     print(format_value(f"{title} {offer['dataset']}, with budgets in {offer['unit']}"))
     if roster := offer.get("roster"):
         _print_roster(roster)
-    if schema := offer.get("schema"):
+    for schema in offer.get("schema_versions", ()):
         print("\n" + format_value(f"Schema version {schema['version']}, key {schema['key']}"))
         if (previous := schema["previous_max_row_codes"]) not in (None, schema["max_row_codes"]):
             print(f"  max_row_codes changes from {previous:,} to {schema['max_row_codes']:,}")
@@ -282,7 +296,7 @@ def _print_offer(offer: dict[str, Any]) -> None:
                 f"can reveal a patient with far more than {DEFAULT_MAX_ROW_CODES:,} codes."
             )
         for name, change in schema["event_settings"].items():
-            print(f"  {name} changes from {change['old'] or 'none'} to {change['new']}")
+            print(format_value(f"  {name} changes {_format_change(change)}"))
         for column in schema["columns"]:
             if column["added_values"] is None:
                 fields = ", ".join(f"{key} {value}" for key, value in column["definition"].items())
@@ -290,6 +304,10 @@ def _print_offer(offer: dict[str, Any]) -> None:
             elif column["added_values"]:
                 print(format_value(f"  column {column['name']} gains {column['added_values']}"))
             for key, change in column["changed_fields"].items():
-                old, new = ("none" if change[k] is None else change[k] for k in ("old", "new"))
-                values = f"from {old} to {new}"
+                values = _format_change(change)
                 print(format_value(f"  column {column['name']} changes its {key} {values}"))
+
+
+def _format_change(change: dict[str, Any]) -> str:
+    old, new = ("none" if change[key] is None else change[key] for key in ("old", "new"))
+    return f"from {old} to {new}"
