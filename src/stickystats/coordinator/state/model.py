@@ -80,6 +80,8 @@ class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     identity: Since8[Identity | None] = None  # See `registry.sign_on`.
     # `quota` and `has_default_quota`, while the provider's groups make this an administrator.
     quota_before_promotion: Since8[tuple[dict[str, QuotaLimit], bool] | None] = None
+    # The session hash of the latest promotion, so that each demotion has another revocation id.
+    promotion_id: Since8[bytes] = b""
 
 
 class Site(msgspec.Struct, forbid_unknown_fields=True):

@@ -153,3 +153,49 @@ def test_cold_start_defers_only_new_accounts(coordinator):
     assert "rebooted" in coordinator.submit(build_sign_in(b"new", "s-2", "bob")).refusal.detail
     coordinator.settle_messages()
     coordinator.apply_command(build_sign_in(b"new", "s-2", "bob"))
+
+
+DEMOTIONS = [build_sign_in(b"demotion"), commands.RemoveRole(b"first", "s-1", 0)]
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("demotion", DEMOTIONS, ids=["analyst_group", "no_group"])
+def test_sites_repeat_each_lost_demotion(coordinator, demotion, is_restore):
+    for session_hash in (b"first promotion", b"second promotion"):
+        coordinator.apply_command(commands.ConfigureSignOn(SETTINGS))
+        coordinator.apply_command(build_sign_in(session_hash, is_administrator=True))
+        assert coordinator.machine.state.analysts["ada"].is_administrator
+        with coordinator.roll_back_on_exit(is_restore, is_cold_start=not is_restore):
+            coordinator.apply_command(demotion)
+        analyst = coordinator.machine.state.analysts["ada"]
+        assert not analyst.is_administrator and analyst.has_default_quota and analyst.token_hash
+        coordinator.apply_command(commands.ConfirmToken("ada"))
+
+
+def test_sites_repeat_a_demotion_whose_link_is_lost_too(coordinator):
+    coordinator.apply_command(commands.CreateAnalyst("bob", b"bob", is_administrator=True))
+    with coordinator.roll_back_on_exit(is_restore=False, is_cold_start=True):
+        coordinator.apply_command(commands.LinkIdentity("bob", "s-2", b"link"))
+        coordinator.apply_command(commands.RemoveRole(b"first", "s-2", 0))
+    assert not coordinator.machine.state.analysts["bob"].is_administrator
+
+
+def test_lost_demotion_revokes_the_last_administrator(coordinator):
+    analysts = coordinator.machine.state.analysts
+    [name] = [name for name, analyst in analysts.items() if analyst.is_administrator]
+    coordinator.apply_command(commands.LinkIdentity(name, "s-2", b"link"))
+    with coordinator.roll_back_on_exit(is_restore=False, is_cold_start=True):
+        coordinator.apply_command(build_sign_in(b"promotion", is_administrator=True))
+        coordinator.apply_command(commands.RemoveRole(b"first", "s-2", 0))
+    analyst = coordinator.machine.state.analysts[name]
+    assert analyst.is_administrator and analyst.token_hash is None
+
+
+def test_earlier_demotion_and_lost_token_do_not_demote_an_administrator(coordinator):
+    with coordinator.roll_back_on_exit(is_restore=False, is_cold_start=True):
+        coordinator.apply_command(build_sign_in(b"lost promotion", is_administrator=True))
+        coordinator.apply_command(DEMOTIONS[0])
+    coordinator.apply_command(build_sign_in(b"promotion", is_administrator=True))
+    with coordinator.roll_back_on_exit(is_restore=False, is_cold_start=True):
+        coordinator.apply_command(commands.SetToken("ada", b"replacement"))
+    assert coordinator.machine.state.analysts["ada"].is_administrator

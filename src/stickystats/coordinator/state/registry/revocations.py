@@ -1,4 +1,4 @@
-"""Keeps revoked tokens, sign-on settings, invitations and sites out after a rollback.
+"""Keeps revoked tokens, roles, sign-on settings, invitations and sites out after a rollback.
 
 Each credential has an id. The coordinator sends the ids of the revoked ones to every site, which
 logs them, and reports any that the coordinator later omits. An id is a hash over a secret that the
@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import Analyst, CoordinatorState
 from stickystats.coordinator.state.registry.analysts import Analysts
-from stickystats.coordinator.state.registry.sign_on import disable_sign_on
+from stickystats.coordinator.state.registry.sign_on import demote_analyst, disable_sign_on
 from stickystats.coordinator.state.registry.sites import remove_site
 from stickystats.protocol.messages import MAX_REVOCATION_IDS, REVOCATION_ID_BYTES
 from stickystats.query.identity import hash_fields
@@ -22,6 +22,7 @@ _PEM_END = b"-----END CERTIFICATE-----"
 def select_lost_ids(state: CoordinatorState, ids: Iterable[bytes]) -> tuple[bytes, ...]:
     """Return those of `ids` whose credential is not revoked here."""
     live_ids = _list_ids(state, state.analysts, state.sites | state.invitations)
+    live_ids += _list_role_ids(state).values()
     return tuple(sorted(set(ids).intersection(live_ids).difference(state.revocation_ids)))
 
 
@@ -40,9 +41,14 @@ def track_revocations(state: CoordinatorState, command: commands.Command) -> Ite
         case commands.RecordLostRevocations():
             analysts, sites = state.analysts, state.sites | state.invitations
     previous_ids = _list_ids(state, analysts, sites)
+    can_demote = isinstance(command, commands.SignOnCommand | commands.RecordLostRevocations)
+    role_ids = _list_role_ids(state) if can_demote else {}
     yield
     live_ids = set(_list_ids(state, analysts, sites))
     revoked_ids = [item for item in previous_ids if item not in live_ids]
+    revoked_ids += [
+        it for name, it in role_ids.items() if not state.analysts[name].is_administrator
+    ]
     if revoked_ids and state.rules_version >= 1:
         state.revocation_ids += revoked_ids
         del state.revocation_ids[:-MAX_REVOCATION_IDS]
@@ -53,6 +59,11 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
     lost_ids = set(ids).difference(state.revocation_ids)
     if lost_ids.intersection(_list_settings_ids(state)):
         disable_sign_on(state)
+    for name, role_id in _list_role_ids(state).items():
+        if role_id in lost_ids:
+            demote_analyst(state, state.analysts[name])
+            if state.analysts[name].is_administrator:  # The lost entries had another one.
+                analysts.clear_token(name)
     for name in state.analysts:
         if lost_ids.intersection(_list_analyst_ids(state.analysts[name])):
             analysts.clear_token(name)
@@ -97,6 +108,15 @@ def _list_analyst_ids(analyst: Analyst) -> list[bytes]:
     if (identity := analyst.identity) is not None:
         ids.append(hash_fields("revoked identity", analyst.token_hash, identity.link_id))
     return [item[:REVOCATION_ID_BYTES] for item in ids]
+
+
+def _list_role_ids(state: CoordinatorState) -> dict[str, bytes]:
+    """Return each administrator's id, even without an identity, since its link can be lost too."""
+    return {
+        name: hash_fields("revoked role", it.token_hash, it.promotion_id)[:REVOCATION_ID_BYTES]
+        for name, it in state.analysts.items()
+        if it.is_administrator and it.token_hash is not None and state.rules_version >= 3
+    }
 
 
 def _get_site_id(state: CoordinatorState, name: str, subject: bytes) -> bytes:

@@ -113,8 +113,11 @@ class SignOn:
                 f"the account {name!r} is suspended, because the coordinator was restored from a "
                 "backup or its quorum was overridden; an administrator must confirm it",
             )
+        was_administrator = analyst.is_administrator
         if not self._set_role(name, command.is_administrator, command.issued_ms):
             raise Refused("unauthenticated", f"{name!r} has a later sign-in; sign in again")
+        if analyst.is_administrator and not was_administrator:
+            analyst.promotion_id = command.session_hash
         if analyst.is_administrator and not command.is_administrator:
             # The last administrator has kept its role, which a session would give to this user.
             return self._analysts.close_sessions(name)
@@ -146,22 +149,27 @@ class SignOn:
         return command.name
 
     def _set_role(self, name: str, is_administrator: bool, issued_ms: int) -> bool:
-        """Return False, and change nothing, if a later ID token has already set the role.
-
-        The last administrator keeps its role. A revoked or suspended one counts, because
-        `cluster reset-token` can reactivate it.
-        """
+        """Return False, and change nothing, if a later ID token has already set the role."""
         analyst = self._state.analysts[name]
         assert analyst.identity is not None
         if issued_ms < analyst.identity.issued_ms:
             return False
         analyst.identity.issued_ms = issued_ms
-        others = (other for other in self._state.analysts.values() if other is not analyst)
-        if is_administrator != analyst.is_administrator and (
-            is_administrator or any(other.is_administrator for other in others)
-        ):
+        if not is_administrator:
+            demote_analyst(self._state, analyst)
+        elif not analyst.is_administrator:
             _switch_role(analyst)
         return True
+
+
+def demote_analyst(state: CoordinatorState, analyst: Analyst) -> None:
+    """The last administrator keeps its role.
+
+    A revoked or suspended one counts, because `cluster reset-token` can reactivate it.
+    """
+    others = (other for other in state.analysts.values() if other is not analyst)
+    if analyst.is_administrator and any(other.is_administrator for other in others):
+        _switch_role(analyst)
 
 
 def _switch_role(analyst: Analyst) -> None:
