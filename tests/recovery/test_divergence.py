@@ -6,6 +6,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from stickystats.cluster.monitoring.metrics import format_metrics
 from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.consensus.messages import Row
 from stickystats.consensus.storage.disk import get_first_revision
@@ -100,6 +101,18 @@ def test_two_differing_replicas_answer_nothing_until_a_remedy(create_network, tm
             wait_until(partial(resync_replica, name))
     leader = network.get_leader("coordinator")
     assert ages.request_new_counts(network, node=leader) == {"site-01": ("s1", 10)}
+
+
+def test_disputed_group_exports_no_leader(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    ages.request_new_counts(network)
+    names = network.get_names("site-01")[:2]
+    change_checkpoint(network, names[1], remove_charges, running_count=2)
+    for field in ("is_disputed", "leader"):
+        wait_until(lambda field=field: all(get_details(network, name)[field] for name in names))
+    lines = format_metrics(network.directory / "site-01").splitlines()
+    values = [line.split()[-1] for line in lines if line.startswith("stickystats_has_leader")]
+    assert values == ["0.0", "0.0"]
 
 
 def test_copy_of_a_disputed_state_decides_no_dispute(create_network, tmp_path):

@@ -162,7 +162,7 @@ class OperationsServer:
         samples = [
             Sample("is_leader", status["state"] == "leader"),
             Sample("is_recovering", status["state"] == "recovering"),
-            Sample("has_leader", status["leader"] is not None),
+            Sample("has_leader", status["leader"] is not None and not status["is_disputed"]),
             *(Sample(name, status[name]) for name in ("term", "commit_index", "applied_index")),
             Sample("build_info", 1, {"version": status["version"]}),
             *(Sample(name, status[name]) for name in ("protocol_version", "max_protocol_version")),

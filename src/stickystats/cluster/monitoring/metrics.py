@@ -24,7 +24,7 @@ GAUGES = {
     "up": "Whether the replica answered this scrape.",
     "is_leader": "Whether the replica leads its group.",
     "is_recovering": "Whether the replica's disk is not trusted yet.",
-    "has_leader": "Whether the replica knows a leader.",
+    "has_leader": "Whether the replica knows a leader, and its state is not disputed.",
     "replica_score_seconds": "The delay if `scored_replica` led, when work was last open.",
     "build_info": "Always 1. `version` is that of the package that the replica runs.",
     "protocol_version": "The protocol version that the replica's group has logged.",
