@@ -48,7 +48,9 @@ class CommitmentServer:
         view = self._get_view()
         commitments = msgspec.msgpack.decode(payload, type=CommitmentPage).commitments
         keys = [key.removeprefix(view.commitment_prefix) for key, _ in commitments if key]
-        held = {*view.list_state_commitments(), *map(view.get_record_commitment, keys)}
+        held = set(map(view.get_record_commitment, keys))
+        if len(keys) < len(commitments):
+            held.update(view.list_state_commitments())
         return msgspec.msgpack.encode([item for _, item in commitments if item not in held])
 
     async def _discard_state(self, _: bytes) -> bytes:

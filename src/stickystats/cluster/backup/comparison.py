@@ -6,6 +6,7 @@ from stickystats.consensus.interface import Records
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Archive, Saved
 from stickystats.coordinator.state.calls import CALL_PREFIX
 from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.registry.library import describe_versions
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
 
 
@@ -36,7 +37,7 @@ def describe_lost_state(earlier: CoordinatorState, current: CoordinatorState) ->
 
 
 def describe_lost_records(earlier: Records, current: Records) -> Iterator[str]:
-    """Describe what `current` lacks. No command deletes a saved release or a call's outcome."""
+    """Describe what `current` lacks. No command deletes a release, a version or an outcome."""
     earlier_archive, current_archive = Archive(earlier), Archive(current)
     for key, record in earlier.scan(RELEASE_PREFIX):
         release_id = key.removeprefix(RELEASE_PREFIX)
@@ -46,5 +47,6 @@ def describe_lost_records(earlier: Records, current: Records) -> Iterator[str]:
             and not isinstance(current_archive.get_release(release_id), Saved)
         ):
             yield f"the release {release_id.hex()}"
+    yield from sorted(set(describe_versions(earlier)).difference(describe_versions(current)))
     if any(current.get(key) is None for key, _ in earlier.scan(CALL_PREFIX)):
         yield "the outcome of an operator's or a client's command"

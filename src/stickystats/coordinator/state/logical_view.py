@@ -11,6 +11,7 @@ from stickystats.consensus.comparison import LogicalView
 from stickystats.coordinator.state.archive import RELEASE_PREFIX, Saved, describe_record
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Account, CoordinatorState
+from stickystats.coordinator.state.registry.library import describe_versions
 
 
 def create_logical_view(get_machine: Callable[[], CoordinatorMachine]) -> LogicalView:
@@ -18,10 +19,14 @@ def create_logical_view(get_machine: Callable[[], CoordinatorMachine]) -> Logica
         is_saved = isinstance(get_machine().archive.get_release(release_id), Saved)
         return f"the saved release {release_id.hex()}" if is_saved else None
 
+    def list_state_commitments() -> list[str]:
+        machine = get_machine()
+        return [*_list_commitments(machine.state), *describe_versions(machine.archive.records)]
+
     return LogicalView(
         lambda: _describe_state(get_machine().state),
         describe_record,
-        lambda: _list_commitments(get_machine().state),
+        list_state_commitments,
         RELEASE_PREFIX,
         get_record_commitment,
     )

@@ -162,3 +162,11 @@ class Library:
 def is_saved_by(version: StoredVersion, command: SaveItem) -> bool:
     fields = (command.title, command.dataset, command.column, get_content_digest(command.content))
     return (version.title, version.dataset, version.column, version.digest) == fields
+
+
+def describe_versions(records: Records) -> Iterator[str]:
+    """Omit each version's number, author and time, so that saving it again gives the same text."""
+    for key, record in records.scan(_VERSION):
+        kind, name, _ = key.removeprefix(_VERSION).split(b"\0", 2)
+        digest = _decode_version(record).digest[:8].hex()
+        yield f"the {kind.decode()} {name.decode()!r} with the content {digest}"
