@@ -174,7 +174,7 @@ class VocabularySync:
         config, peer_client = self._config, self._transport.create_rpc_client()
         coordinator_client = self._transport.create_download_client()
         peers = [name for name in config.peers if name != config.name]
-        coordinators = list(self._transport.addresses.get_coordinator_names())
+        coordinators = list(config.coordinators)
         random.shuffle(coordinators)
         sources: dict[str, BlockSource] = {
             name: partial(client.call, name, READ_METHOD)

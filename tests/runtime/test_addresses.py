@@ -41,8 +41,9 @@ def test_site_keeps_its_configured_address_beside_the_learned_one(configs):
         create_frame(MOVED_PEER.replica, "a:1 HTTP/1.1\r\nHeader: a:1"),
         create_frame(MOVED_PEER.replica, "a\0b:1"),
         create_frame("site-01-r2", "new:1"),
+        create_frame("coordinator-r9", "new:1"),
     ],
-    ids=["encoding", "depth", "port", "line_break", "null", "own_group"],
+    ids=["encoding", "depth", "port", "line_break", "null", "own_group", "unknown_replica"],
 )
 def test_site_ignores_an_invalid_move(configs, frame):
     addresses = AddressBook(config := configs["site-01-r1"])

@@ -181,6 +181,7 @@ async def test_replicas_exchange_ordered_frames_of_any_size(deployment):
 @pytest.mark.parametrize("edited_name", ["site-01-r1", "site-01-r2"])
 @run_in_loop
 async def test_replicas_that_list_different_peers_do_not_link(deployment, edited_name, caplog):
+    caplog.set_level("INFO")
     [port], transports = allocate_ports(1), []
     for name in ("site-01-r1", "site-01-r2"):
         added_peers = {"site-01-r0": f"127.0.0.1:{port}"} if name == edited_name else {}

@@ -1,7 +1,7 @@
 """The addresses that a replica dials, and how a moved coordinator replica's become known.
 
-After `cluster replace` or `grow`, a coordinator replica announces its addresses. While it is
-connected, peers pass them on to sites and clients. A replacement revokes its old certificate, so
+After `cluster replace`, a coordinator replica announces its addresses to its peers. While it is
+connected, they pass them on to sites and clients. The replacement revokes its old certificate, so
 two announcements for one name never compete, and none needs a version. A site's replicas also tell
 each other what they have learned, for a new one whose configured addresses are all outdated.
 
@@ -25,8 +25,6 @@ MOVES_FRAME_PREFIX = b"\xc1moves 1\n"
 LEARNED_ADDRESSES_NAME = "moved-coordinators.json"
 # An address comes from another organisation, and is written into a proxy's CONNECT request.
 _ADDRESS_PATTERN = re.compile(r"[\w.:\[\]-]{1,300}")
-# The names that `cluster grow` assigns. They bound the connections that a coordinator can cause.
-_ADDED_NAME_PATTERN = re.compile(r"coordinator-r[2-9]")
 
 logger = logging.getLogger(__name__)
 
@@ -50,16 +48,12 @@ def read_learned_addresses(config: NodeConfig) -> dict[str, str]:
 
 
 def _select_addresses(config: NodeConfig, addresses: Mapping[str, str]) -> dict[str, str]:
-    """Return those of coordinator replicas, at a site. Raises ValueError for an invalid one."""
+    """Return those of the configured coordinator replicas. Raises ValueError for an invalid one."""
     for address in addresses.values():
         if not _ADDRESS_PATTERN.fullmatch(address):
             raise ValueError("an address has an invalid character or length")
         parse_address(address)
-    return {
-        name: address
-        for name, address in addresses.items()
-        if name in config.coordinators or _ADDED_NAME_PATTERN.fullmatch(name)
-    }
+    return {name: address for name, address in addresses.items() if name in config.coordinators}
 
 
 class AddressBook:
@@ -80,12 +74,6 @@ class AddressBook:
             self.peers[name], self.hosts[name] = address, parse_address(address)[0]
         else:
             self._coordinators[name] = address
-
-    def get_coordinator_names(self) -> set[str]:
-        """Return the replicas that a site dials, with those that were added since it joined."""
-        return set(self._coordinators).union(
-            self._learned_addresses, *self._peer_addresses.values()
-        )
 
     def list_candidates(self, peer: Peer) -> list[str]:
         """Return the addresses to try in turn. The certificate shows who answers at each."""

@@ -90,9 +90,8 @@ class RestoreGuard:
 
     async def check_coordinators(self, context: ssl.SSLContext, proxy: Proxy | None) -> None:
         """End `is_pending` if any replica answers: the others' addresses may be outdated."""
-        names = self._addresses.get_coordinator_names()
         answers = await asyncio.gather(
-            *(self._list_connected(name, context, proxy) for name in names)
+            *(self._list_connected(name, context, proxy) for name in self._config.coordinators)
         )
         self._check_identities([identity for answer in answers for identity in answer or ()])
         if any(answer is not None for answer in answers):

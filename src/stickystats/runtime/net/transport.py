@@ -91,7 +91,6 @@ class Transport:
         self._links: dict[Peer, Connection] = {}
         self._replica_peers = {name: Peer(config.group, name) for name in config.peers}
         self._rpc_connections: set[Connection] = set()
-        self._dialed_coordinators: set[str] = set()
         self._congested: set[Peer] = set()
         self.revoked_replicas: set[str] = set()  # Peers whose latest certificate was refused.
         self._group_server: asyncio.Server | None = None
@@ -175,13 +174,9 @@ class Transport:
             await asyncio.sleep(retry_s)
             retry_s = min(1.2 * retry_s, MAX_HANDSHAKE_RETRY_S)
             await self._restore_guard.check_coordinators(context, self.proxy)
-        self._dial_new_coordinators()
-
-    def _dial_new_coordinators(self) -> None:
-        for name in sorted(self.addresses.get_coordinator_names() - self._dialed_coordinators):
-            self._dialed_coordinators.add(name)
+        for name in self._config.coordinators:
             peer = Peer(COORDINATOR_GROUP, name)
-            self._tasks.start_task(self._maintain_link(peer, self._peer_context, self.proxy))
+            self._tasks.start_task(self._maintain_link(peer, context, self.proxy))
 
     def close(self) -> None:
         """Close everything, with no further listener callbacks."""
@@ -347,8 +342,6 @@ class Transport:
             for peer in self._links:
                 if peer.group != COORDINATOR_GROUP:
                     self._send_moves(peer)
-        if not self._restore_guard.is_pending:
-            self._dial_new_coordinators()
 
     def _send_moves(self, peer: Peer) -> None:
         if frame := self.addresses.create_frame(peer.group):
@@ -406,12 +399,12 @@ class Transport:
         def authorize(connection: Connection) -> None:
             check_identity(connection.identity, *peer)
             self._check_revocation(connection)
-            # Otherwise, with only A of {A, B, C} grown to five, B and C could elect A. It would
+            # Otherwise, if only A of {A, B, C} also listed D and E, B and C could elect A. It would
             # make D and E trusted, and {B, C} and {A, D, E} would be disjoint quorums.
             if (names := connection.remote_peer_names) and names != self._config.peers.keys():
                 raise HandshakeError(
                     f"{self._config.name} and {peer.replica} list different peers in node.toml; "
-                    "finish `cluster grow`, and restart the replica with the shorter list"
+                    "a group's replicas are fixed, so restore the original list"
                 )
             self._attach_link(connection, closed.set)
 
