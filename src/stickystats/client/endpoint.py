@@ -65,7 +65,7 @@ class Endpoint:
         self.has_tls = parts.scheme == "https"
         self.ready_at_s = -math.inf  # The monotonic time of the last successful probe.
         self._host = parts.hostname
-        self._proxy = select_proxy(parts.netloc, proxy) if self.has_tls else None
+        self.proxy = select_proxy(parts.netloc, proxy) if self.has_tls else None
         self._path_prefix = parts.path.rstrip("/")
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._close_count = 0
@@ -142,8 +142,8 @@ class Endpoint:
                 return self._idle_connections.pop()
         if self._context is None:
             return http.client.HTTPConnection(self._host, self._port)
-        if self._proxy is not None:
-            return TunnelConnection(self._proxy, self._host, self._port, self._context)
+        if self.proxy is not None:
+            return TunnelConnection(self.proxy, self._host, self._port, self._context)
         return http.client.HTTPSConnection(self._host, self._port, context=self._context)
 
 

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Sequence
 
 from stickystats.client.endpoint import Endpoint, Request, Response
+from stickystats.client.proxy import has_untested_login
 
 # Between probes during one request; it doubles with each.
 PROBE_INTERVAL_S = 0.25
@@ -79,6 +80,8 @@ class Failover:
         interval_s = PROBE_INTERVAL_S if is_recent else 0.0
         while not self._wait_for_response(interval_s):
             interval_s = max(2 * interval_s, PROBE_INTERVAL_S)
+            if has_untested_login(running.proxy):  # Repeated refusals would lock the account.
+                continue
             own_ready = self._start_probes([running], timeout_s)
             if self._wait_for_response(SLOW_PROBE_S, own_ready):
                 continue

@@ -8,6 +8,9 @@ from urllib.parse import urlsplit
 from stickystats.client.errors import ConfigurationError
 from stickystats.runtime.config import check_proxy, get_proxy_headers
 
+# The URLs, with their credentials, whose latest login in this process was accepted.
+_ACCEPTED_PROXIES: set[str] = set()
+
 
 def select_proxy(netloc: str, proxy: str | None) -> str | None:
     """Return the proxy for `netloc`: `proxy` if it is set, else by HTTPS_PROXY and NO_PROXY."""
@@ -15,7 +18,8 @@ def select_proxy(netloc: str, proxy: str | None) -> str | None:
     if proxy is None:
         from urllib.request import getproxies, proxy_bypass
 
-        if not (proxy := getproxies().get("https")) or proxy_bypass(netloc):
+        hosts = (netloc, urlsplit(f"//{netloc}").hostname or "")  # The latter has no brackets.
+        if not (proxy := getproxies().get("https")) or any(map(proxy_bypass, hosts)):
             return None
         proxy, setting = proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY"
     try:
@@ -25,25 +29,38 @@ def select_proxy(netloc: str, proxy: str | None) -> str | None:
     return proxy or None
 
 
+def has_untested_login(proxy: str | None) -> bool:
+    """Return whether concurrent connections through `proxy` could each be a refused login."""
+    return proxy is not None and proxy not in _ACCEPTED_PROXIES and bool(urlsplit(proxy).username)
+
+
 class TunnelConnection(http.client.HTTPSConnection):
     """TLS ends at `host`, so the proxy sees neither the token nor any result."""
 
     def __init__(self, proxy: str, host: str, port: int | None, context: ssl.SSLContext) -> None:
-        parts = urlsplit(proxy)
-        super().__init__(parts.hostname or "", parts.port or 80, context=context)
-        self.set_tunnel(host, port or http.client.HTTPS_PORT, get_proxy_headers(proxy))
+        super().__init__(host, port or http.client.HTTPS_PORT, context=context)
+        self._proxy, self._tls_context = proxy, context
 
     def connect(self) -> None:
+        parts = urlsplit(self._proxy)
+        tunnel = http.client.HTTPConnection(parts.hostname or "", parts.port or 80, self.timeout)
+        # Early versions of Python 3.11 and 3.12 do not add an IPv6 address's brackets.
+        target = f"[{self.host}]" if ":" in self.host else self.host
+        tunnel.set_tunnel(target, self.port, get_proxy_headers(self._proxy))
         try:
-            super().connect()
+            tunnel.connect()
         except OSError as error:
+            tunnel.close()
             # http.client reports the status of CONNECT only in this message.
             if not (match := re.match(r"Tunnel connection failed: (\d+)", str(error))):
                 raise
             if match[1] == "407":  # Not an `OSError`, because retries would lock the account.
+                _ACCEPTED_PROXIES.discard(self._proxy)
                 raise ConfigurationError(
-                    f"proxy {self.host} refused the login with status 407"
+                    f"proxy {tunnel.host} refused the login with status 407"
                 ) from None
             raise ConnectionRefusedError(
-                f"proxy {self.host} refused CONNECT with status {match[1]}"
+                f"proxy {tunnel.host} refused CONNECT with status {match[1]}"
             ) from None
+        _ACCEPTED_PROXIES.add(self._proxy)
+        self.sock = self._tls_context.wrap_socket(tunnel.sock, server_hostname=self.host)
