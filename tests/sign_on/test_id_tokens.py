@@ -114,6 +114,8 @@ def test_email_names_an_account_only_if_verified(reconfigured_provider):
     check_problem(provider.request_session(provider.set_user("eve")), 403, "forbidden")
     provider.set_user("eve", email="eve@example.org", email_verified=False)
     check_problem(provider.request_session("eve"), 403, "forbidden")
+    with provider.change_id_tokens(email="eve@example.org", groups=["analysts"]):
+        check_problem(provider.request_session("eve"), 403, "forbidden")
     provider.set_user("eve", email="eve@example.org", email_verified=True)
     assert provider.request_session("eve").json()["name"] == "eve@example.org"
 

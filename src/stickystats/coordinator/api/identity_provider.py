@@ -171,8 +171,10 @@ class IdentityProvider:
         tokens = await self._post_form(metadata.token_endpoint, form, _Tokens)
         keys = await _fetch_json(settings, metadata.jwks_uri, dict[str, Any])
         claims = self._validate_id_token(tokens, keys, nonce)
-        is_complete = settings.name_claim in claims and settings.groups_claim in claims
-        if not is_complete and metadata.userinfo_endpoint is not None:
+        needed_claims = {settings.name_claim, settings.groups_claim}
+        if settings.name_claim == "email":
+            needed_claims.add("email_verified")
+        if not needed_claims <= claims.keys() and metadata.userinfo_endpoint is not None:
             headers = {"Authorization": f"Bearer {tokens.access_token}"}
             profile = await _fetch_json(
                 settings, metadata.userinfo_endpoint, dict[str, Any], headers=headers
