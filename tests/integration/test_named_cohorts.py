@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from stickystats.cli.analyst.request_file import RequestFile, fetch_saved_release
 from stickystats.client.errors import ClientError, InvalidRequest
 from stickystats.consensus.settings import Settings
 from stickystats.protocol.library import MAX_CONTENT_BYTES
@@ -98,6 +99,27 @@ def test_commands_save_and_use_names(network, tmp_path):
     assert "coxibs" not in run("cohort", "list") and "coxibs@1" in run(
         "cohort", "history", "coxibs"
     )
+
+
+def test_null_saved_cohort_is_no_cohort(network):
+    assert read_count(request_count(network, saved_cohort=None)) == read_count(
+        request_count(network)
+    )
+
+
+def test_reading_a_request_file_charges_nothing_after_a_new_version(network, client, monkeypatch):
+    save_cohort(network, "raced")
+    request = RequestFile("clinical", [{"kind": "count", "rho": "0.37"}], saved_cohort="raced")
+    saved = client.release("clinical", request.statistics, saved_cohort="raced")
+    estimate_request = client.estimate
+
+    def estimate_and_save(*arguments, **options):
+        estimate = estimate_request(*arguments, **options)
+        assert save_cohort(network, "raced", NEW_USERS).status == 200
+        return estimate
+
+    monkeypatch.setattr(client, "estimate", estimate_and_save)
+    assert fetch_saved_release(client, request).id == saved.id
 
 
 def test_only_the_owner_or_an_administrator_changes_a_name(network):

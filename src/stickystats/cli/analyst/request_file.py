@@ -5,7 +5,7 @@ from typing import Any, Literal
 import msgspec
 
 from stickystats.client.client import Client
-from stickystats.client.cohorts import EventOptions
+from stickystats.client.cohorts import EventOptions, resolve_saved_names
 from stickystats.client.errors import InvalidRequest
 from stickystats.client.release import Release
 
@@ -46,7 +46,11 @@ def decode_request_file(content: bytes) -> RequestFile:
 
 def fetch_saved_release(client: Client, request: RequestFile) -> Release:
     """Return the release of `request`, with the request's names. It never charges."""
-    arguments, events = (request.dataset, request.statistics), request.event_options
+    arguments = (request.dataset, request.statistics)
+    # Names are resolved once, so that the release is the one that the estimate found saved.
+    events = resolve_saved_names(
+        request.dataset, request.event_options, client.cohorts.get, client.code_sets.get
+    )
     estimate = client.estimate(
         *arguments, snapshot=request.snapshot, output=request.output, **events
     )

@@ -51,7 +51,7 @@ class _References(msgspec.Struct):
     """The fields of a release request that can hold names. The decoder skips the others."""
 
     dataset: str
-    saved_cohort: msgspec.Raw = msgspec.Raw(b"null")
+    saved_cohort: msgspec.Raw = msgspec.Raw()
     code_sets: dict[str, msgspec.Raw] | None = None
 
 
@@ -69,11 +69,11 @@ def _read_name(kind: ItemKind, request: ApiRequest) -> str:
     return name
 
 
-def _list_references(request: ApiRequest) -> list[tuple[ItemKind, object]]:
-    """An invalid body has none, and gets its error from the request's own parser."""
+def _list_references(request: ApiRequest) -> list[tuple[ItemKind, object]] | None:
+    """Return None if the body needs no substitution, or is invalid, which its parser reports."""
     body = request.body
     if request.parsed_body is not None or not (b'"saved_cohort"' in body or b'"code_sets"' in body):
-        return []
+        return None
     try:
         fields = msgspec.json.decode(body, type=_References)
         texts = list((fields.code_sets or {}).values())[: MAX_CODE_SETS + 1]
@@ -82,12 +82,12 @@ def _list_references(request: ApiRequest) -> list[tuple[ItemKind, object]]:
             for text in texts
             if memoryview(text)[0] == ord('"')
         ]
-        if (cohort := msgspec.json.decode(fields.saved_cohort)) is not None:
+        if (cohort := msgspec.json.decode(fields.saved_cohort or b"null")) is not None:
             references.append(("cohort", cohort))
     except (msgspec.DecodeError, UnicodeError, RecursionError):
-        return []
+        return None
     check_limit("the number of code sets", len(texts), MAX_CODE_SETS)
-    return references
+    return references if references or fields.saved_cohort else None
 
 
 class LibraryHandlers:
@@ -181,7 +181,7 @@ class LibraryHandlers:
         The handler gets a copy. The meaning of a name changes, so no cache may keep a parsed form
         under the digest of the original body.
         """
-        if not (references := _list_references(request)):
+        if (references := _list_references(request)) is None:
             return await handler(request)
         caller = await self._authenticator.authenticate_caller(request)
         items, size_bytes = {}, 0
