@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import count as count_from
 from typing import Any, NamedTuple
 
 import msgspec
@@ -10,7 +11,7 @@ from stickystats.cohorts import model
 from stickystats.protocol.concepts import Concept
 from stickystats.query.errors import InvalidRequest, call_at, quote_input, suggest_name
 from stickystats.query.schema.codes import get_official_spelling
-from stickystats.query.schema.event_tables import EventTable
+from stickystats.query.schema.event_tables import EventTable, find_code_column
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.names import KEYWORDS, NAME
 from stickystats.query.schema.units import BOOLEAN_VALUES, parse_date, parse_number
@@ -50,13 +51,6 @@ def format_count(count: int, noun: str) -> str:
 
 def join_alternatives(texts: Sequence[str]) -> str:
     return " or ".join(filter(None, (", ".join(texts[:-1]), texts[-1])))
-
-
-def find_code_column(table: EventTable) -> Column | None:
-    """Return the column that `table[code_set]` reads."""
-    columns = [column for column in table.columns if column.type == "code"]
-    columns = [column for column in columns if column.name.lower() == "code"] or columns
-    return columns[0] if len(columns) == 1 else None
 
 
 def describe_window(from_day: int | None, to_day: int | None) -> str:
@@ -113,6 +107,14 @@ class CriterionTranslator:
             raise InvalidRequest(f"unknown event table {quote_input(name)}; {advice}")
         return table
 
+    def register_code_set(self, code_set: dict[str, Any]) -> str:
+        """Add `code_set` under an unused name, and return that. Names are case-insensitive."""
+        used_names = {name.lower() for name in self.code_sets}
+        names = map("cohort_codes{}".format, count_from(1))
+        name = next(name for name in names if name not in used_names)
+        self.code_sets[name] = code_set
+        return name
+
     def translate_age(self, entry: str) -> str:
         """`entry` is the alias or the definition of the entry event."""
         if (column := self.birth_column) is None:
@@ -125,7 +127,7 @@ class CriterionTranslator:
         """Return the events, conditions on their alias `x`, and a text that follows "record"."""
         table = self.get_table(selection.table)
         events, text = table.name, f"in {format_name(table.name)}"
-        if column := find_code_column(table):
+        if column := find_code_column(table.columns):
             name, concepts = self._add_code_set(selection.code_set, column)
             events, text = f"{table.name}[{name}]", f"of {concepts} {text}"
         elif selection.code_set:
@@ -203,8 +205,7 @@ class CriterionTranslator:
         """Return the set's name and its description."""
         if code_set is None or not (code_set.codes or code_set.descendants):
             raise InvalidRequest("add at least one concept")
-        name = f"cohort_codes{len(self.code_sets) + 1}"
-        self.code_sets[name] = msgspec.to_builtins(code_set)
+        name = self.register_code_set(msgspec.to_builtins(code_set))
         text = self._describe_codes(code_set, column)
         if (excluded := code_set.exclude) and (excluded.codes or excluded.descendants):
             text += f", but not {self._describe_codes(excluded, column)},"

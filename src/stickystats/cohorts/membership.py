@@ -21,6 +21,7 @@ COHORT_NAME = "cohort"
 COHORT_FILTER = f"exists({COHORT_NAME})"
 
 _DATE_COLUMNS = (Column("start", "date"),)
+_OPEN_END = "DATE '9999-12-31'"
 
 
 class Membership(NamedTuple):
@@ -30,7 +31,9 @@ class Membership(NamedTuple):
     # Per attrition step: the events that remain after it. Each implies the previous one.
     steps: list[Clause]
     entry_columns: Sequence[Column]
-    exit_text: str | None  # What the end of a cohort's event means. None if it has no meaning.
+    exit_text: str | None  # What the end of a cohort's event means. None if it has no end.
+    # The first of these events is the entry record. Unlike the cohort's, it keeps its own `end`.
+    entry_events: str = COHORT_NAME
 
 
 def translate_membership(design: model.Design, translator: CriterionTranslator) -> Membership:
@@ -74,11 +77,13 @@ def _translate_entry(
         name = f"cohort_step{index}"
         define[name] = f"{steps[-1].expression} e WHERE {rule_clause.expression}"
         steps.append(Clause(name, rule_clause.text))
-    end = " e UNTIL e.period_end" if has_periods else ""
-    define[COHORT_NAME] = f"first({steps[-1].expression}){end}"
+    # The text form has only `define`, so the end of follow-up must be the event's end.
+    last_step, end = steps[-1].expression, "e.period_end" if has_periods else _OPEN_END
+    define[COHORT_NAME] = f"first({last_step}) e UNTIL {end}"
     sentences = [opening, *[f"{rule_clause.text}." for rule_clause in rules]]
     exit_text = "the end of observation" if has_periods else None
-    return Membership(dict(translator.code_sets), define, sentences, steps, columns, exit_text)
+    code_sets = dict(translator.code_sets)
+    return Membership(code_sets, define, sentences, steps, columns, exit_text, last_step)
 
 
 def _translate_group(

@@ -47,11 +47,12 @@ class Study:
     def __init__(self, design: model.Design, schema: Schema, find_concept: ConceptSource) -> None:
         self._translator = translator = CriterionTranslator(schema, find_concept)
         self.membership = translate_membership(design, translator)
-        self.define = dict(self.membership.define)
+        translator.code_sets |= self.membership.code_sets
+        self.code_sets, self.define = translator.code_sets, dict(self.membership.define)
         self.warnings = translator.warnings
         self.design, self.outcome = design, design.outcome
         self.outcome_sentence = self.comparison_sentence = ""
-        self._add_definition(_ENTRY, f"first({COHORT_NAME})")
+        self._add_definition(_ENTRY, f"first({self.membership.entry_events})")
         if translator.birth_column:
             self._add_definition("study_age", translator.translate_age(_ENTRY))
         if design.outcome:
@@ -66,7 +67,6 @@ class Study:
             text = self._add_condition(f"characteristics[{index}]", name, criterion)
             self.characteristics.append(Characteristic({"column": name}, [None, f"Have {text}"]))
             self._characteristic_sentences.append(f"The baseline table counts who has {text}.")
-        self.code_sets = self.membership.code_sets | translator.code_sets
         criteria = [design.comparison, *[item for g in design.groups for item in g.criteria]]
         if design.outcome and any(map(_extends_after_entry, criteria)):
             self.warnings.append(
@@ -136,7 +136,7 @@ class Study:
         last_day, exit_text = f"{_ENTRY}.start + {outcome.max_days}", self.membership.exit_text
         conditions += [f"x.start > {_ENTRY}.start", "x.start <= study_last_day"]
         for name, expression in {
-            "study_last_day": f"least({_ENTRY}.end, {last_day})" if exit_text else last_day,
+            "study_last_day": f"least(first({COHORT_NAME}).end, {last_day})",
             "study_outcomes": f"{events} x WHERE {' AND '.join(conditions)}",
             "study_has_outcome": "exists(study_outcomes)",
             "study_days": f"least(first(study_outcomes).start, study_last_day) - {_ENTRY}.start",
@@ -149,7 +149,7 @@ class Study:
             f"outcome{f', at {exit_text},' if exit_text else ''} or after "
             f"{format_count(outcome.max_days, 'day')}."
         )
-        if not exit_text:
+        if self._translator.schema.observation_periods is None:
             self.warnings.append(
                 "The dataset has no observation periods, so patients who left or died still count "
                 "as followed. Incidence is then too low, and survival too high."
@@ -169,8 +169,8 @@ class Study:
                 items.append(Characteristic({"column": column.name}, labels, column.nullable))
             elif column.name == _OMOP_SEX_COLUMN and column.system == "omop":
                 code_set = {"codes": [_OMOP_FEMALE], "allow_unknown": True}
-                self._translator.code_sets["study_female"] = code_set
-                self._add_definition("study_is_female", f"has_code({column.name}, study_female)")
+                set_name = self._translator.register_code_set(code_set)
+                self._add_definition("study_is_female", f"has_code({column.name}, {set_name})")
                 labels = ["Sex: male, other or unknown", "Sex: female"]
                 items.append(Characteristic({"column": "study_is_female"}, labels))
         return items

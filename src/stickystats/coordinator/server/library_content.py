@@ -8,14 +8,20 @@ import msgspec
 
 from stickystats.client import errors as client_errors
 from stickystats.client.cohorts import EventOptions, add_definitions, resolve_saved_names
-from stickystats.cohorts.criteria import find_code_column
 from stickystats.coordinator.server.cohort_plans import build_study
 from stickystats.protocol.library import MAX_CONTENT_BYTES, ItemKind, NamedCodeSet, NamedCohort
-from stickystats.query.errors import InvalidRequest, check_limit, quote_input, suggest_name
+from stickystats.query.errors import (
+    InvalidRequest,
+    TooLarge,
+    check_limit,
+    quote_input,
+    suggest_name,
+)
 from stickystats.query.events.code_sets import CodeSetResolver
 from stickystats.query.events.expansion import Expander
 from stickystats.query.events.vocabulary import VocabularySource
 from stickystats.query.limits import MAX_BODY_BYTES
+from stickystats.query.schema.event_tables import find_code_column
 from stickystats.query.schema.model import Column, Schema, decode_cached_schema
 
 _decode_exact = msgspec.json.Decoder(float_hook=Decimal).decode
@@ -63,6 +69,8 @@ def substitute_saved_names(body: bytes, items: Mapping[tuple[ItemKind, str], byt
             lambda name: msgspec.json.decode(items["code set", name], type=NamedCodeSet),
         )
         add_definitions(request, options)
+    except client_errors.TooLarge as error:
+        raise TooLarge(str(error)) from None
     except (client_errors.InvalidRequest, RecursionError) as error:
         raise InvalidRequest(str(error)) from None
     body = _encode_exact(request)
@@ -88,7 +96,7 @@ def _find_column(schema: Schema, name: str) -> tuple[str, Column]:
     columns = {column.name: column for column in schema.columns}
     for table in schema.tables:
         columns |= {f"{table.name}.{column.name}": column for column in table.columns}
-        if table.name == name and (column := find_code_column(table)):
+        if table.name == name and (column := find_code_column(table.columns)):
             name = f"{table.name}.{column.name}"
     columns = {key: column for key, column in columns.items() if column.type in ("code", "codes")}
     if name not in columns:

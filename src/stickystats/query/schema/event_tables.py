@@ -60,6 +60,26 @@ def check_table_extension(
             raise InvalidSchema(f"event table {table.name!r}: {error}") from None
 
 
+def find_code_column(columns: Sequence[Column]) -> Column | None:
+    """Return the column that `table[code_set]` reads."""
+    columns = [column for column in columns if column.type == "code"]
+    columns = [column for column in columns if column.name.lower() == "code"] or columns
+    return columns[0] if len(columns) == 1 else None
+
+
+def check_code_column_extension(old: Sequence[EventTable], new: Sequence[EventTable]) -> None:
+    """Raise InvalidSchema if `new`, an extension of `old`, changes what `table[code_set]` reads."""
+    new_columns = {table.name: find_code_column(table.columns) for table in new}
+    for table in old:
+        old_column, new_column = find_code_column(table.columns), new_columns[table.name]
+        if old_column and (new_column is None or new_column.name != old_column.name):
+            raise InvalidSchema(
+                f"event table {table.name!r}: a code column cannot be added, since "
+                f"{table.name}[code_set] in requests and saved cohorts would no longer read "
+                f"{old_column.name!r}; add a new table"
+            )
+
+
 def _build_table(
     name: str, declarations: dict[str, Any], key: str, column_names: Container[str]
 ) -> EventTable:

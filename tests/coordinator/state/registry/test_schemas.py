@@ -158,6 +158,28 @@ def test_no_message_holds_more_than_one_part_of_a_schema(coordinator, monkeypatc
     assert max(sizes) < 3000 < len(versions[0])
 
 
+@pytest.mark.parametrize(
+    ("names", "rules_version", "is_refused"),
+    [
+        (("diagnosis", "code"), 3, True),
+        (("diagnosis", "source_code"), 3, True),
+        (("code", "source_code"), 3, False),
+        (("diagnosis", "code"), 2, False),
+    ],
+)
+def test_extension_keeps_the_column_that_a_code_set_reads(
+    coordinator, names, rules_version, is_refused
+):
+    lines = ['events.visits.start = { type = "date", min = 1990-01-01, max = 2030-12-31 }']
+    lines += [f'events.visits.{name}.type = "code"' for name in names]
+    extend_schema(coordinator, create_schema("a", "\n".join(lines[:2])))
+    coordinator.machine.state.rules_version = rules_version
+    command = commands.ExtendSchema(create_schema("a", "\n".join(lines)))
+    refusal = coordinator.submit(command).refusal
+    assert bool(refusal and "would no longer read 'diagnosis'" in refusal.detail) == is_refused
+    assert len(coordinator.machine.state.datasets[DATASET].schemas) == 3 - is_refused
+
+
 def test_schema_beyond_the_size_limit_is_refused(coordinator, monkeypatch):
     monkeypatch.setattr(schemas, "MAX_TOTAL_SCHEMA_BYTES", 1000)
     outcome = coordinator.submit(commands.ExtendSchema(create_schema(map(str, range(200)))))

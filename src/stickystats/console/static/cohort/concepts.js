@@ -9,7 +9,7 @@ const CODES_PER_CALL = 200;
 /** Returns the system under which the vocabulary lists the column's codes, if any. */
 export const getSystem = (column) => column.normalize !== false && column.system;
 
-/** As `find_code_column` in cohorts/criteria.py. */
+/** As `find_code_column` in query/schema/event_tables.py. */
 export function findCodeColumn(columns) {
   const entries = Object.entries(columns).filter(([, { type }]) => type === "code");
   const named = entries.find(([name]) => name.toLowerCase() === "code");

@@ -144,7 +144,7 @@ export function createCohortFinder(pageSignal, onClose) {
 }
 
 /** Describes the version that the page's design came from, and lists the others on demand. */
-export function renderOrigin(item, signal) {
+export function renderOrigin({ item, sentences }, signal) {
   const history = createElement("div");
   const ontoggle = () => {
     const versions = waitForJson(`/v1/cohorts/${item.name}/versions`, { signal });
@@ -161,6 +161,11 @@ export function renderOrigin(item, signal) {
       createElement("span.badge.warning.edited", {}, "Changed since it was saved"),
     ),
     createHint(`${describeVersion(item)}. To share it, copy this link: `, link),
+    sentences &&
+      createHint(
+        "The dataset has changed since then, and the same criteria could now select other " +
+          `patients. So this version opens in its saved text form: ${sentences.join(" ")}`,
+      ),
     createElement("details", { ontoggle }, createElement("summary", {}, "All versions"), history),
   );
 }

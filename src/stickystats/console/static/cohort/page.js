@@ -1,6 +1,7 @@
 // The cohort page: the choice of a dataset, its draft, saved cohorts and the import of a file.
 //
 // A draft that came from a saved version has `origin`: its `item`, and `designText` as first read.
+// If the version had to be opened as a text form, `origin` also has its saved `sentences`.
 
 import { fetchJson, watchResources } from "../api/calls.js";
 import { formatSentence } from "../request/messages.js";
@@ -37,6 +38,25 @@ async function readDesign(file) {
   const value = JSON.parse(text);
   if (value.entry || value.atlas || value.definitions) return value;
   return value.define ? { definitions: value } : { atlas: value };
+}
+
+const fetchPlan = (dataset, design, signal) =>
+  fetchJson(`/v1/datasets/${dataset}/cohort-plans`, {
+    method: "POST",
+    body: { design, margin: 1 },
+    signal,
+  });
+
+/** A schema extension, such as observation periods, can change how a design is translated. */
+async function hasSavedDefinitions({ dataset, design, code_sets, define }, signal) {
+  const { entry, groups, atlas, definitions } = design;
+  try {
+    const { cohort } = await fetchPlan(dataset, { entry, groups, atlas, definitions }, signal);
+    return JSON.stringify([cohort.code_sets, cohort.define]) === JSON.stringify([code_sets, define]);
+  } catch (error) {
+    if (error.code !== "invalid_request") throw error;
+    return false;
+  }
 }
 
 class CohortPage {
@@ -99,7 +119,7 @@ class CohortPage {
     const { dataset, editor } = this.#current;
     const draft = editor.readDraft();
     this.#current.origin = origin && { designText: JSON.stringify(draft.design), ...origin };
-    setChildren(this.#originView, origin && renderOrigin(origin.item, this.#signal));
+    setChildren(this.#originView, origin && renderOrigin(origin, this.#signal));
     if (origin) this.#saveDraft(dataset.name, { ...draft, origin: this.#current.origin });
   }
 
@@ -155,15 +175,16 @@ class CohortPage {
     // A reload must keep later edits, and not open the version again.
     history.replaceState(null, "", "#/cohort");
     try {
-      const { design, sentences, code_sets, define, ...item } = await fetchItem(
-        "cohort",
-        decodeURIComponent(reference),
-        this.#signal,
-      );
+      const saved = await fetchItem("cohort", decodeURIComponent(reference), this.#signal);
+      const { design, sentences, code_sets, define, ...item } = saved;
       if (!this.#datasets.some(({ name }) => name === item.dataset)) {
         throw new Error(`The cohort is for the dataset ${item.dataset}, which is not available.`);
       }
-      await this.#replaceDraft(design, { item }, item.dataset);
+      const { entry, groups, atlas, ...analyses } = design;
+      const textForm = { ...analyses, definitions: { code_sets, define } };
+      const isEditable = await hasSavedDefinitions(saved, this.#signal);
+      const origin = { item, sentences: isEditable ? undefined : sentences };
+      await this.#replaceDraft(isEditable ? design : textForm, origin, item.dataset);
     } catch ({ message }) {
       setChildren(this.#notice, createError({ message: formatSentence(message) }));
     }
@@ -192,10 +213,9 @@ class CohortPage {
     const [file] = this.#fileInput.files;
     if (!file) return;
     try {
-      const body = { design: await readDesign(file), margin: 1 };
-      const path = `/v1/datasets/${this.#current.dataset.name}/cohort-plans`;
-      await fetchJson(path, { method: "POST", body, signal: this.#signal });
-      await this.#replaceDraft(body.design);
+      const design = await readDesign(file);
+      await fetchPlan(this.#current.dataset.name, design, this.#signal);
+      await this.#replaceDraft(design);
     } catch ({ message }) {
       const text = `${file.name} was not imported. ${formatSentence(message)}`;
       setChildren(this.#notice, createError({ message: text }));

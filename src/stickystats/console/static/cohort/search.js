@@ -114,6 +114,11 @@ export class ConceptSearch {
       if (!text) return ["", null];
       await waitForDelay(delayMs, signal);
       const concepts = text.endsWith("*") ? [] : await this.#owner.searchConcepts(text, signal);
+      const hasCodes = concepts.some(({ savedSet }) => !savedSet);
+      if (!hasCodes && (await this.#isTypedCode(text, signal))) {
+        const statusText = "This is used as a code, exactly as typed, and not as a name.";
+        return [statusText, this.#renderRows([{ code: text }, ...concepts])];
+      }
       if (!concepts.length) return this.#renderAlternatives(text, signal);
       const summary =
         concepts.length < SEARCH_LIMIT
@@ -123,12 +128,12 @@ export class ConceptSearch {
     });
   }
 
-  /** For a text without a match: itself as a code, or else the matches of each of its words. */
+  async #isTypedCode(text, signal) {
+    return !/[\s,]/.test(text) && (text.endsWith("*") || !(await this.#owner.hasNames(signal)));
+  }
+
+  /** For a text without a match: the matches of each of its words. */
   async #renderAlternatives(text, signal) {
-    if (!/[\s,]/.test(text) && (text.endsWith("*") || !(await this.#owner.hasNames(signal)))) {
-      const statusText = "This is used as a code, exactly as typed, and not as a name.";
-      return [statusText, this.#renderRows([{ code: text }])];
-    }
     const words = text.split(/[\s,-]+/).filter((word) => word.length >= MIN_WORD_LENGTH);
     const searchWord = (word) => (word === text ? [] : this.#owner.searchConcepts(word, signal));
     const lists = await Promise.all(words.slice(0, MAX_WORD_COUNT).map(searchWord));

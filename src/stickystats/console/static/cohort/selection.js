@@ -150,7 +150,8 @@ export function createSelectionEditor(scope, selection, { label, fields }) {
     codes.element.hidden = !column;
     noCodesHint.hidden = Boolean(column);
     const isFilterable = ([name, item]) =>
-      item !== column && name !== "start" && name !== "end" && name !== "visit";
+      (item !== column && name !== "start" && name !== "end" && name !== "visit") ||
+      values.some((filter) => filter.column === name);
     const columns = Object.fromEntries(Object.entries(getColumns()).filter(isFilterable));
     filters = createEditorList({
       values,

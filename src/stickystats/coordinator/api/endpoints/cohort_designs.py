@@ -7,7 +7,10 @@ from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.bodies import cohorts as bodies
 from stickystats.coordinator.api.endpoints.codes import get_current_schema
-from stickystats.coordinator.api.endpoints.saved_releases import get_saved_release
+from stickystats.coordinator.api.endpoints.saved_releases import (
+    get_saved_release,
+    list_schema_versions,
+)
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ApiResponse, Routes
 from stickystats.coordinator.api.requests import read_json
@@ -15,6 +18,7 @@ from stickystats.coordinator.api.responses import create_json_response
 from stickystats.coordinator.server.cohort_plans import create_plan
 from stickystats.coordinator.server.cohort_tables import derive_tables
 from stickystats.query.events.vocabulary import VocabularySource
+from stickystats.query.schema.code_declarations import get_request_schema
 
 PLAN_ROUTE = "POST /v1/datasets/{name}/cohort-plans"
 TABLES_ROUTE = "POST /v1/releases/{id}/cohort-tables"
@@ -52,7 +56,10 @@ class CohortDesignHandlers:
         fields, machine = read_json(request, bodies.CohortTableRequest), self._backend.machine
         release_id = request.match_info["id"]
         number = get_saved_release(machine.archive, release_id).number
-        schema = get_current_schema(machine, machine.archive.get_catalogue_entry(number).dataset)
+        entry = machine.archive.get_catalogue_entry(number)
+        # The labels, steps and characteristics of a design depend on the schema.
+        version = min(list_schema_versions(machine.archive, entry))
+        schema = get_request_schema(machine.state.datasets[entry.dataset].schemas, version)
         document = self._read_document(bytes.fromhex(release_id))
         job = partial(
             derive_tables,

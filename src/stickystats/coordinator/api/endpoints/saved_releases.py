@@ -17,7 +17,7 @@ from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
 from stickystats.coordinator.server.saved_requests import format_request
-from stickystats.coordinator.state.archive import Archive, Saved
+from stickystats.coordinator.state.archive import Archive, CatalogueEntry, Saved
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import quote_input
@@ -82,15 +82,19 @@ def get_saved_release(archive: Archive, release_id: str) -> Saved:
     return release
 
 
+def list_schema_versions(archive: Archive, entry: CatalogueEntry) -> list[int]:
+    """A release that was pending during a drop has the definitions of its first schema version."""
+    versions = [version for version, _ in archive.list_inherited_contexts(entry.release_id or b"")]
+    versions.append(archive.get_network(entry.network_snapshot_id).record.schema_version)
+    return list(dict.fromkeys(versions))
+
+
 def create_request_job(
     machine: CoordinatorMachine, number: int, get_vocabulary: VocabularySource
 ) -> Callable[[], bytes]:
-    """A release that was pending during a drop has the definitions of its first schema version."""
     archive = machine.archive
     entry = archive.get_catalogue_entry(number)
     dataset = machine.state.datasets[entry.dataset]
-    versions = [version for version, _ in archive.list_inherited_contexts(entry.release_id or b"")]
-    versions.append(archive.get_network(entry.network_snapshot_id).record.schema_version)
-    schemas = [dataset.schemas[version - 1] for version in dict.fromkeys(versions)]
+    schemas = [dataset.schemas[version - 1] for version in list_schema_versions(archive, entry)]
     source, form_version = archive.get_source(number), get_form_version(dataset.lineage)
     return partial(format_request, entry, schemas, source, form_version, get_vocabulary)

@@ -1,0 +1,55 @@
+"""Saved cohorts and code sets in the builder, on a dataset without a vocabulary."""
+
+import json
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.console.cohort_page import get_region, open_builder
+from tests.support.browser import download_file, get_button, sign_in
+from tests.support.diagnoses import DIABETES, publish_extension, start_diagnosis_network
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory, browser_name):
+    with start_diagnosis_network(tmp_path_factory.mktemp(browser_name)) as network:
+        with network.create_client() as client:
+            client.cohorts.save("pinned", {"entry": DIABETES}, dataset="clinical", title="Pinned")
+        publish_extension(network)
+        yield network
+
+
+def open_saved_cohort(page, network, name):
+    sign_in(page, f"{network.url}/#/cohort/{name}", network.token)
+    expect(get_region(page, "Saved version")).to_be_visible()
+
+
+def test_title_of_a_saved_set_hides_no_typed_code(page, network):
+    with network.create_client() as client:
+        fields = {"dataset": "clinical", "column": "conditions", "title": "Bleeding (K92.1)"}
+        client.code_sets.save("bleeding", {"codes": ["K92.1"]}, **fields)
+    open_builder(page, network)
+    page.get_by_role("searchbox").first.fill("K92.1")
+    expect(get_button(page, "Add Bleeding (K92.1)")).to_be_visible()
+    get_button(page, "Add Code K92.1, as typed").click()
+    expect(page.locator(".reading")).to_contain_text("first record of code K92.1")
+
+
+def test_saved_filter_on_a_date_is_editable(page, network):
+    design = {"entry": DIABETES | {"filters": [{"column": "start", "minimum": "2020-01-01"}]}}
+    with network.create_client() as client:
+        client.cohorts.save("dated", design, dataset="clinical", title="Dated")
+    open_saved_cohort(page, network, "dated")
+    expect(page.get_by_label("Lower comparison")).to_have_value("On or after")
+    expect(page.locator(".reading")).to_contain_text("a start date on or after 2020-01-01")
+
+
+def test_saved_version_keeps_its_definitions_after_an_extension(page, network):
+    with network.create_client() as client:
+        expected_definitions = client.cohorts.get("pinned").define
+    open_saved_cohort(page, network, "pinned@1")
+    expect(get_region(page, "Saved version")).to_contain_text("opens in its saved text form")
+    expect(page.locator(".reading")).to_contain_text("which the text form defines")
+    page.get_by_text("Text form", exact=True).click()
+    text_form = json.loads(download_file(page, "Download the text form").read_text())
+    assert text_form["define"] == expected_definitions

@@ -1,0 +1,55 @@
+"""A design keeps its meaning as a text form, and its tables keep theirs after an extension."""
+
+import pytest
+
+from tests.integration.test_cohort_designs import (
+    build_request,
+    request_plan,
+    request_tables,
+    run_analysis,
+)
+from tests.support.diagnoses import DIABETES, INFARCTION, publish_extension, start_diagnosis_network
+
+
+@pytest.fixture
+def network(tmp_path):
+    with start_diagnosis_network(tmp_path) as network:
+        yield network
+
+
+def test_text_form_has_the_incidence_of_its_design(network):
+    design = {"entry": DIABETES, "outcome": INFARCTION}
+    plan = request_plan(network, design).json()
+    imported = {"definitions": plan["cohort"], "outcome": INFARCTION}
+    (table,) = run_analysis(network, imported, "incidence", rho="100000000")
+    assert (table["Patients"], table["With the outcome"]) == ([400], [100])
+    assert table["Person-years"] == [round((300 * 365 + 100 * 152) / 365.25)]
+    assert request_plan(network, imported).json()["warnings"] == plan["warnings"] != []
+
+
+def test_analysis_replaces_no_imported_code_set(network):
+    code_sets = {"Cohort_Codes1": DIABETES["code_set"], "cohort_codes3": DIABETES["code_set"]}
+    define = {"cohort": "union(conditions[Cohort_Codes1], conditions[cohort_codes3])"}
+    design = {"definitions": {"code_sets": code_sets, "define": define}}
+    design["characteristics"] = [{"kind": "event", **INFARCTION}] * 2
+    (table,) = run_analysis(network, design, "baseline")
+    assert table["Cohort: patients"] == [350, 50, 100, 100]
+
+
+def test_characteristic_reads_the_end_of_the_entry_record(network):
+    publish_extension(network)
+    criterion = {"kind": "entry", "column": "end", "maximum": "2020-12-31"}
+    (table,) = run_analysis(
+        network, {"entry": DIABETES, "characteristics": [criterion]}, "baseline"
+    )
+    assert table["Cohort: patients"][-1] == 200
+
+
+def test_tables_of_a_release_ignore_a_later_schema(network):
+    design = {"entry": DIABETES}
+    body = build_request(network, design, "baseline")
+    release_id = network.call_api("POST", "/v1/releases", body).json()["id"]
+    expected = request_tables(network, release_id, design, "baseline").json()
+    assert expected["tables"][0]["labels"] == ["Sex: female", "Sex: not recorded"]
+    publish_extension(network)
+    assert request_tables(network, release_id, design, "baseline").json() == expected
