@@ -30,8 +30,11 @@ EVENT_TABLE = f"""
 DIABETES = "has_code(diagnoses, 'E11*')"
 
 
-def estimate_count(log, where, analyst=ADMINISTRATOR, get_vocabulary=lambda _: None, **fields):
-    """Return the code and the sites of each refusal that the API's handler foresees."""
+def request_estimate(log, body, analyst=ADMINISTRATOR, get_vocabulary=lambda _: None):
+    """Return the response of the API's handler."""
+
+    async def apply_command(command, call):
+        assert log.submit_command(command).refusal is None
 
     async def run_job(analyst, size_bytes, job, **options):
         return job()
@@ -42,10 +45,16 @@ def estimate_count(log, where, analyst=ADMINISTRATOR, get_vocabulary=lambda _: N
     queues = SimpleNamespace(run_job=run_job)
     authenticator = SimpleNamespace(authenticate_caller=authenticate_caller)
     parser = BodyParser(log, queues, get_vocabulary)
-    handlers = EstimateHandlers(log, authenticator, parser, queues, get_vocabulary)
+    backend = SimpleNamespace(machine=log.machine, apply_command=apply_command)
+    handlers = EstimateHandlers(backend, authenticator, parser, queues, get_vocabulary)
+    request = ApiRequest("", None, {}, {}, None, json.dumps(body).encode())
+    return json.loads(asyncio.run(handlers.estimate_release(request)).body)
+
+
+def estimate_count(log, where, analyst=ADMINISTRATOR, get_vocabulary=lambda _: None, **fields):
+    """Return the code and the sites of each refusal that the API's handler foresees."""
     body = {"dataset": DATASET, "statistics": [{"kind": "count", "where": where, "rho": 1}]}
-    request = ApiRequest("", None, {}, {}, None, json.dumps(body | fields).encode())
-    refusals = json.loads(asyncio.run(handlers.estimate_release(request)).body)["refusals"]
+    refusals = request_estimate(log, body | fields, analyst, get_vocabulary)["refusals"]
     return [(refusal["code"], tuple(refusal["sites"])) for refusal in refusals]
 
 

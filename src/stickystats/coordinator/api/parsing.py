@@ -107,11 +107,21 @@ class BodyParser:
         for index, network_id in enumerate(searched_ids):
             with suppress(InvalidRequest):
                 command, parsed = await build_with_pin(network_id if index else pinned_id)
-                if self._backend.machine.admission.checks.is_live(
-                    parsed.get_release_id(network_id)
-                ):
+                if self._is_repeat(command, parsed.get_release_id(network_id), pinned_id):
                     return command, parsed
         return await build_with_pin(selected_id)
+
+    def _is_repeat(self, command: Admit, release_id: bytes, pinned_id: bytes | None) -> bool:
+        """A redirect leads to fewer sites, so only a pin from before that drop follows it."""
+        archive, checks = self._backend.machine.archive, self._backend.machine.admission.checks
+        if pinned_id is not None and command.network_snapshot_id is not None:
+            pinned_version, version = (
+                archive.get_roster(archive.get_network(item).record.roster_id).version
+                for item in (pinned_id, command.network_snapshot_id)
+            )
+            if pinned_version <= version:
+                return checks.has_live_target(release_id, command)
+        return checks.is_live(release_id)
 
     def _select_networks(self, target: Admit) -> tuple[list[bytes], bytes | None]:
         """Return the network snapshots to search, `target`'s first, and a new release's pin."""

@@ -148,6 +148,13 @@ class SetDefaultMargin(Message, frozen=True, tag=131):
     margin: int | None  # `None` is automatic.
 
 
+class RecordEquivalentNetwork(Message, frozen=True, tag=185):
+    """Record an old pin's equivalent under the active roster; see `returning_rosters`."""
+
+    dataset: str
+    network_snapshot_id: bytes
+
+
 class SaveItem(Message, frozen=True, tag=110):
     """Add a version of a named cohort or code set. The API has validated it."""
 
@@ -430,6 +437,7 @@ Command = (
     | UpdateQuota
     | SetDefaultQuota
     | SetDefaultMargin
+    | RecordEquivalentNetwork
     | SaveItem
     | WithdrawItem
     | SetToken

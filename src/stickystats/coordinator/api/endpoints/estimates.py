@@ -1,4 +1,4 @@
-"""`POST /v1/estimates`: what a release request would cost, from this replica's state alone."""
+"""`POST /v1/estimates`: what a release request would cost. It calls no site."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -35,11 +35,14 @@ from stickystats.coordinator.state.accounting.ledger import Demand
 from stickystats.coordinator.state.admission.question_index import get_question_key
 from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
 from stickystats.coordinator.state.archive import Saved
-from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.commands import Admit, RecordEquivalentNetwork
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request, get_source_digest
-from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
+from stickystats.coordinator.state.registry.returning_rosters import (
+    find_active_equivalent,
+    list_equivalent_networks,
+)
 from stickystats.coordinator.state.registry.schemas import (
     find_schema_content,
     find_snapshot_version,
@@ -125,12 +128,11 @@ def _find_policy_refusals(
     return [Refusal(key.code, key.detail, tuple(sites)) for key, sites in sites_by_refusal.items()]
 
 
-def _check_roster(machine: CoordinatorMachine, request: Request) -> None:
-    """The admission moves an old pin to a returning roster."""
-    dataset, network_id = machine.state.datasets[request.dataset], request.network_snapshot_id
-    if find_active_equivalent(machine.archive, dataset, network_id):
-        return machine.registry.check_dataset_is_open(request.dataset)
-    machine.registry.check_roster_is_active(network_id)
+def _must_move_pin(machine: CoordinatorMachine, command: Admit, release_id: bytes) -> bool:
+    """Return whether admission would move `command` to a returning roster's network snapshot."""
+    checks, dataset = machine.admission.checks, machine.state.datasets[command.dataset]
+    equivalent = find_active_equivalent(machine.archive, dataset, checks.resolve_network(command))
+    return equivalent is not None and not checks.has_live_target(release_id, command)
 
 
 def _find_admission_refusals(
@@ -138,12 +140,14 @@ def _find_admission_refusals(
 ) -> list[Refusal]:
     checks: list[Callable[[], object]] = [
         partial(machine.admission.checks.check_versions, command, request.network_snapshot_id),
-        partial(_check_roster, machine, request),
         partial(machine.registry.check_snapshots_are_live, request.network_snapshot_id),
         partial(machine.admission.mechanisms.check_request, request),
         partial(machine.admission.check_budgets, request, demand),
         partial(machine.admission.select_payer, request, demand),
     ]
+    if request.release_id not in machine.state.requests:  # A waiting one keeps its roster.
+        network_id = request.network_snapshot_id
+        checks.insert(1, partial(machine.registry.check_roster_is_active, network_id))
     return _collect_refusals(checks)
 
 
@@ -256,6 +260,12 @@ class EstimateHandlers:
             dataset = self._backend.machine.registry.get_dataset(command.dataset)
             schema = get_request_schema(dataset.schemas, parsed.schema_version)
             network_id = self._backend.machine.admission.checks.resolve_network(command)
+            if _must_move_pin(self._backend.machine, command, parsed.get_release_id(network_id)):
+                # The analyst may pin the estimate's `snapshot`, so the log must have it.
+                self._backend.machine.admission.gate.check_dataset(command.dataset)
+                record = RecordEquivalentNetwork(command.dataset, network_id)
+                await self._backend.apply_command(record, None)
+                continue
             sites = self._backend.machine.archive.get_network(network_id).record.sites
             forecasts = await self._queues.run_job(
                 caller.name,
@@ -298,7 +308,9 @@ class EstimateHandlers:
         self, analyst: str, request: CanonicalRequest, network_id: bytes, is_saved: bool
     ) -> PreciseAnswer | None:
         archive, definitions = self._backend.machine.archive, request.definitions
-        if not (answers := archive.list_answers(get_question_key(network_id, definitions))):
+        network_ids = list_equivalent_networks(archive, network_id) or [network_id]
+        keys = [get_question_key(item, definitions) for item in network_ids]
+        if not (answers := [answer for key in keys for answer in archive.list_answers(key)]):
             return None
         site_count = len(archive.get_network(network_id).record.sites)
         arguments = (definitions, request.expected_counts, site_count, answers, is_saved)

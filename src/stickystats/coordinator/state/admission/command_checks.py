@@ -14,6 +14,7 @@ from stickystats.coordinator.state.archive import (
 from stickystats.coordinator.state.commands import (
     Admit,
 )
+from stickystats.coordinator.state.drops.redirects import MissingTarget, follow_source
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Refused,
@@ -127,6 +128,16 @@ class CommandChecks:
             return request.withdrawal is None
         return isinstance(self._archive.get_release(release_id), Saved)
 
+    def has_live_target(self, release_id: bytes, command: Admit) -> bool:
+        """As `is_live`, for the release that answers `command` at the end of any redirects."""
+        try:
+            target_id = follow_source(
+                self._archive, release_id, command.source_digest, command.has_margin
+            )
+        except MissingTarget:
+            return False
+        return self.is_live(target_id)
+
     def has_other_forms(self, command: Admit) -> bool:
         """Return whether an equal request can have kept other definitions through a drop."""
         schema_count = len(self._state.datasets[command.dataset].schemas)
@@ -140,7 +151,7 @@ class CommandChecks:
         release_id = get_release_id(network_id, list(map(get_statistic_id, command.definitions)))
         is_active = self._archive.get_network(network_id).record.roster_id == dataset.roster_id
         is_current = command.lookup_network_id == (dataset.network_snapshot_id or b"")
-        return not (is_current and (is_active or self.is_live(release_id)))
+        return not (is_current and (is_active or self.has_live_target(release_id, command)))
 
     def _may_miss_inherited_release(self, command: Admit) -> bool:
         count = self._state.datasets[command.dataset].inherited_release_count

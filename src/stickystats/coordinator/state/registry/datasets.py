@@ -8,7 +8,10 @@ from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
 from stickystats.coordinator.state.registry import schemas
 from stickystats.coordinator.state.registry.analysts import Analysts, parse_quota_limit
-from stickystats.coordinator.state.registry.returning_rosters import index_rosters
+from stickystats.coordinator.state.registry.returning_rosters import (
+    find_active_equivalent,
+    index_rosters,
+)
 from stickystats.coordinator.state.registry.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.registry.sign_on import SignOn
 from stickystats.coordinator.state.registry.site_counts import record_site_counts
@@ -163,6 +166,12 @@ class Registry:
             case commands.SetDefaultMargin():
                 self.get_dataset(command.dataset).default_margin = command.margin
                 return
+            case commands.RecordEquivalentNetwork():
+                network_id = self.resolve_network(command.dataset, command.network_snapshot_id)
+                dataset = self.get_dataset(command.dataset)
+                if equivalent := find_active_equivalent(self._archive, dataset, network_id):
+                    self._archive.put_network(*equivalent)
+                return
             case commands.SetToken():
                 return self.analysts.set_token(command)
             case commands.ConfirmToken():
@@ -246,11 +255,12 @@ class Registry:
     def list_missing_sites(self, network_snapshot_id: bytes) -> list[str]:
         """Return the sites that its releases lack, unless their drop has become permanent."""
         record = self._archive.get_network(network_snapshot_id).record
-        if not record.missing_sites:
-            return []
-        if self._list_lost_versions(self._archive.get_roster(record.roster_id)):
-            return list(record.missing_sites)
-        return sorted(self._get_membership(record.dataset).intersection(record.missing_sites))
+        dataset, sites = self._state.datasets[record.dataset], set(record.missing_sites)
+        if sites and not self._list_lost_versions(self._archive.get_roster(record.roster_id)):
+            sites &= self._get_membership(record.dataset)
+        if record.roster_id in self._archive.list_equal_roster_ids(dataset.roster_id):
+            sites.update(dataset.missing_sites)  # Its releases answer the active roster's requests.
+        return sorted(sites)
 
     def _get_membership(self, dataset_name: str) -> set[str]:
         dataset = self._state.datasets[dataset_name]
