@@ -5,17 +5,16 @@ majority of replicas before it leaves, a repeated or regrouped call gets the sam
 deposed leader can repeat old answers but never make up new ones.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeGuard
 
 from msgspec.structs import replace
 
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
-from stickystats.site.commit.aborts import get_abort_outcomes, plan_abort
+from stickystats.site.commit.aborts import get_abort_outcomes, plan_abort, refuse_evaluated_attempts
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
@@ -29,14 +28,12 @@ from stickystats.site.state.commands import (
     AnyAttemptEntry,
     AttemptBatch,
     CommitAttempt,
-    PrepareAttempt,
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
 from stickystats.site.state.recovery.proofs import Proofs
 
 CLOSED_REFUSAL = Refusal(messages.ABORTED, "the attempt is closed")
-INTERRUPTED_REFUSAL = Refusal(messages.ABORTED, "the attempt was aborted before the vote")
 UNKNOWN_DATASET_REFUSAL = Refusal("site_policy", "the steward has not joined this dataset")
 REPEAT_CALL_PREFIX = b"repeat of "
 MAX_PENDING_REPEATS = 128
@@ -194,32 +191,12 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            pending.steps += self._refuse_evaluated_attempts(dataset, body, time_ms)
+            calls = [
+                (call.body, call.steps) for call in self._calls.values() if not call.is_proposed
+            ]
+            pending.steps += refuse_evaluated_attempts(dataset, body, calls, self._planner, time_ms)
             pending.steps += plan_abort(dataset, body, time_ms, pending.is_below_floor)
         self._log_call(pending)
-
-    def _refuse_evaluated_attempts(
-        self, dataset: Dataset, abort: Abort, time_ms: int
-    ) -> Iterator[PrepareAttempt]:
-        """Yield a no vote on each attempt in `abort` that this site may have started to evaluate.
-
-        Only a vote puts the analyst and the definitions into the audit trail.
-        """
-        numbers = set(abort.attempts) - dataset.in_doubt_draws.keys()
-        for pending in self._calls.values():
-            body = pending.body
-            if (
-                not isinstance(body, Prepare)
-                or body.dataset != abort.dataset
-                or pending.is_proposed
-            ):
-                continue
-            if requests := tuple(item for item in body.requests if item.attempt in numbers):
-                call = replace(body, requests=requests)  # A delegated call has no steps yet.
-                for step in pending.steps or self._planner.plan_call(call, time_ms, {}):
-                    entry = step.entry if isinstance(step, DrawJob) else step
-                    if _is_first_vote(entry) and entry.attempt in numbers:
-                        yield replace(entry, refusal=INTERRUPTED_REFUSAL)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
         self._run_steps(pending, self._planner.plan_call(body, self._get_time_ms(), drafts))
@@ -278,10 +255,6 @@ def _get_states(dataset: Dataset, call: Commit) -> set[str]:
         attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
         for number in call.attempts
     }
-
-
-def _is_first_vote(step: _Step) -> TypeGuard[PrepareAttempt]:
-    return isinstance(step, PrepareAttempt) and not (step.supersedes or step.signed_attempt)
 
 
 def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAttempt]:
