@@ -23,5 +23,6 @@ forget that. A revocation must work at once, so only its sweep waits.
 - An unknown or refused id has no dataset, so it gets 503 while any dataset's gate is closed. A revocation's sweep waits for every dataset too.
 - A cancellation waits until one of its sites has logged a later position. The leader asks for that site's status in 100 ms. With all of its
   sites down, the request is cancelled, but the call gets 503.
+- An invalid request gets 503 until the members have reported, since a lost schema version can have its columns.
 
-An invalid request still gets 400, although the column that it names can be in a lost schema version.
+The first version also converted the 404s of sign-on, which need no token, and so disclosed the names of sites. They bypass the gate.

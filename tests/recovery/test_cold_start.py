@@ -380,6 +380,7 @@ def test_unknown_or_refused_id_is_unavailable_until_the_sites_report(network):
     documents = [network.request_release(statistics), request_count(network)]
     paths = [f"/v1/releases/{document.json()['id']}" for document in documents]
     assert paths[0] == cancelled_path
+    unknown_count = statistics[0] | {"where": "lost_column > 1"}
     processes.stop_cluster(network.directory)
     roll_back_disks()
     for group in ("coordinator", "site-01"):
@@ -389,7 +390,11 @@ def test_unknown_or_refused_id_is_unavailable_until_the_sites_report(network):
             assert network.call_api(method, path, node="coordinator-r1").status == 503
         response = network.call_api("GET", f"{paths[1]}/request", node="coordinator-r1")
         assert response.status == 503
+        assert network.request_release([unknown_count], 0, node="coordinator-r1").status == 503
+        response = network.call_api("POST", "/v1/sign-on/devices", token="", node="coordinator-r1")
+        assert response.status == 404 and b"site-" not in response.body
     network.start_all()
+    wait_until(lambda: network.request_release([unknown_count]).status == 400)
     for path, document in zip(paths, documents, strict=True):
         wait_until(lambda path=path: network.call_api("GET", path).status == 200)
         assert network.call_api("GET", path).body == document.body

@@ -36,7 +36,7 @@ from stickystats.coordinator.api.messages import (
     ParsedBody,
     Routes,
 )
-from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.api.parsing import BodyParser, read_target
 from stickystats.coordinator.api.responses import Problem, convert_refusal, create_problem_response
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.commands import RecordOutcome
@@ -119,12 +119,27 @@ class Router:
             ).get_routes(),
             **library.get_routes(),
             **AnalystHandlers(backend, authenticator).get_routes(),
-            **SignOnHandlers(backend, authenticator).get_routes(),
         }
         for route in ("POST /v1/releases", "POST /v1/estimates"):
-            self.routes[route] = partial(library.resolve_names, self.routes[route])
+            checked_handler = partial(self._run_request_handler, self.routes[route])
+            self.routes[route] = partial(library.resolve_names, checked_handler)
         for route, handler in self.routes.items():
             self.routes[route] = partial(self._run_handler, handler)
+        # These need no token, so they must not get a gate's refusal, which names sites.
+        self.routes |= SignOnHandlers(backend, authenticator).get_routes()
+
+    async def _run_request_handler(
+        self, handler: Callable[[ApiRequest], Awaitable[ApiResponse]], request: ApiRequest
+    ) -> ApiResponse:
+        """Until the sites have reported, a lost schema version can make the request valid."""
+        try:
+            return await handler(request)
+        except InvalidRequest:
+            machine = self._backend.machine
+            names = list(filter(machine.admission.gate.awaits_sites, machine.state.datasets))
+            if names and request.body and (name := read_target(request.body)[0]) in names:
+                machine.admission.gate.check_dataset(name)
+            raise
 
     async def _run_handler(
         self, handler: Callable[[ApiRequest], Awaitable[ApiResponse]], request: ApiRequest
