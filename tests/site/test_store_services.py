@@ -106,7 +106,7 @@ def test_verification_that_outlasts_a_call_answers_the_next_one(replica, monkeyp
 
 def test_failed_cleanup_does_not_report_an_older_format(replica):
     stores = Mock(migrate=Mock(side_effect=store_sync.MigrationPending("I/O error")))
-    stores.verify.return_value.format = store_sync.STORE_FORMAT
+    stores.verify.return_value.needs_migration = False
 
     async def verify_store(sync):
         assert await sync._verify_store(KEY, False) and not sync.migration_statuses
