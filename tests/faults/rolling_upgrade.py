@@ -112,9 +112,15 @@ def check_next_version(network) -> None:
     assert tally["sites"] == count["sites"] and list(tally["sites"]) == network.sites
     for site in network.sites:
         assert GREETING_LOG_MESSAGE in str(list(map(network.read_log, network.get_names(site))))
+    check_decoding(network)
+
+
+def check_decoding(network) -> None:
+    """No replica has dropped a message, or found that its state differs from another's."""
+    texts = ("undecodable message", "dropping a consensus", "has diverged", "replicas differ")
     for name in network.nodes:
-        log = "\n".join(network.read_log(name))
-        assert "undecodable message" not in log and "dropping a consensus" not in log, name
+        lines = [line for line in network.read_log(name) if any(text in line for text in texts)]
+        assert not lines, (name, lines[0])
 
 
 def list_failed_calls(record_directory: Path) -> list[Call]:

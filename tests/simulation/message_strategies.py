@@ -28,8 +28,6 @@ def _convert_type(info, values_by_field):
         case inspect.StructType() | inspect.NamedTupleType():
             fields = {field.name: _convert_field(field, values_by_field) for field in info.fields}
             return st.builds(info.cls, **fields)
-        case inspect.Metadata():
-            return convert(info.type)
         case inspect.UnionType():
             return st.one_of([convert(member) for member in info.types])
         case inspect.IntType():

@@ -1,0 +1,34 @@
+"""Builds an environment with the previous release, from the repository's history."""
+
+import subprocess
+import sys
+import sysconfig
+import venv
+from pathlib import Path
+
+RELEASED_COMMIT = "3f60734f"
+RELEASED_PACKAGE_VERSION, RELEASED_PROTOCOL_VERSION = "0.7.0", 7
+_GIT = ["git", "-C", str(Path(__file__).parents[2])]
+
+
+def has_released_commit() -> bool:
+    try:
+        result = subprocess.run([*_GIT, "cat-file", "-e", RELEASED_COMMIT], capture_output=True)
+    except FileNotFoundError:
+        return False
+    return result.returncode == 0
+
+
+def create_released_environment(directory: Path) -> Path:
+    """Return the Python interpreter of a new environment, which shares this one's dependencies."""
+    venv.create(directory, symlinks=True)
+    (checkout := directory / "checkout").mkdir()
+    paths = ("src", "setup.py", "pyproject.toml", "README.md")
+    archive = subprocess.check_output([*_GIT, "archive", RELEASED_COMMIT, *paths])
+    subprocess.run(["tar", "-x"], input=archive, cwd=checkout, check=True)
+    command = [sys.executable, "setup.py", "--quiet", "build_ext", "--inplace", "--parallel", "2"]
+    subprocess.run(command, cwd=checkout, check=True, capture_output=True)
+    (packages_directory,) = directory.glob("lib/python*/site-packages")
+    search_paths = f"{checkout / 'src'}\n{sysconfig.get_path('purelib')}\n"
+    (packages_directory / "dependencies.pth").write_text(search_paths)
+    return directory / "bin" / "python"
