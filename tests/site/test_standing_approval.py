@@ -3,15 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer
 from stickystats.protocol.roster import get_roster_id
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import PinRoster, UpdatePolicy
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from stickystats.site.state.steward.standing_approval import MAX_PINNED_ROSTERS
+from tests.coordinator.recovery.test_nonmember_check import OVERRIDE, apply_entry
 from tests.simulation.attacks import decrypt_reply, open_partial_batch
 from tests.simulation.direct import ROSTER, HonestSite, create_prepare
-from tests.simulation.fixtures import DATASET, create_roster
+from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
 from tests.simulation.test_cheating_coordinator import (
     FIRST,
     SECOND,
@@ -20,7 +22,12 @@ from tests.simulation.test_cheating_coordinator import (
     get_refusal,
 )
 from tests.support.rollbacks import RestorableCoordinator
-from tests.support.site_rollback import restore_site, roll_back_site, save_site
+from tests.support.site_rollback import (
+    restore_site,
+    roll_back_site,
+    save_site,
+    submit_refused_command,
+)
 
 
 def build_roster(suffixes, version=2, **changes):
@@ -92,6 +99,41 @@ def test_restore_recovers_the_latest_setting_and_its_roster(first, second):
     restore_site(coordinator, site)
     policy = site.dataset.policy
     assert (policy.max_dropped_sites, policy.approved_roster_id) == (second, get_roster_id(ROSTER))
+
+
+def drop_last_site():
+    """Return the coordinator and a site that has pinned the smaller roster by itself."""
+    coordinator = RestorableCoordinator("rho")
+    for site in coordinator.sites.values():
+        site.submit(UpdatePolicy(DATASET, max_dropped_sites=1))
+    coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-b")))
+    assert coordinator.dataset.missing_sites == ("site-c",)
+    return coordinator, coordinator.sites["site-a"]
+
+
+def roll_back_both(coordinator, site, backup):
+    with coordinator.roll_back_on_exit(silent_site="site-a"):
+        coordinator.request_release(PROBE_QUERIES[0])
+    roll_back_site(site, backup)
+    apply_entry(site, OVERRIDE)
+    restore_site(coordinator, site)
+    assert site.dataset.has_unaccounted_time and not site.dataset.policy.max_dropped_sites
+
+
+def test_setting_after_two_rollbacks_counts_from_the_manually_approved_roster():
+    coordinator, site = drop_last_site()
+    roll_back_both(coordinator, site, save_site(site))
+    site.submit(UpdatePolicy(DATASET, max_dropped_sites=1))
+    assert site.dataset.policy.approved_roster_id == get_roster_id(ROSTER)
+
+
+def test_setting_needs_a_confirmation_if_the_restored_copies_differ_in_the_approved_roster():
+    coordinator, site = drop_last_site()
+    backup = save_site(site)
+    coordinator.approve_offers("site-a")
+    roll_back_both(coordinator, site, backup)
+    command = UpdatePolicy(DATASET, max_dropped_sites=1)
+    assert "--confirm-roster" in submit_refused_command(site, command)
 
 
 def test_manual_approval_makes_a_drop_permanent():

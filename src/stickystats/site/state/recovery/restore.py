@@ -117,9 +117,8 @@ class Restoration:
                 )
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
-                # The same applies to the standing approval.
-                policy = replace(policy, max_dropped_sites=0, approved_roster_id=None)
-                self._set_policy(name, policy)
+                # The same applies to the standing approval. A new one counts from the same roster.
+                self._set_policy(name, replace(policy, max_dropped_sites=0))
         if entry.rollback_id != state.coordinator_rollback_id:
             state.epoch_attempts = None  # Until the site logs that epoch.
         state.coordinator_rollback_id, state.is_restore_unchecked = entry.rollback_id, False
@@ -292,6 +291,8 @@ class Restoration:
 
     def _set_policy(self, name: str, policy: Policy) -> None:
         if policy != (dataset := self._state.datasets[name]).policy:
+            if dataset.policy.approved_roster_id and not policy.approved_roster_id:
+                dataset.has_unconfirmed_roster = True  # The newest can be a standing approval's.
             dataset.policy = policy
             self._audit.append_steward_event("set_policy", name, describe_policy(policy))
 
