@@ -52,7 +52,7 @@ class AttemptModel:
     published_sites: set = field(default_factory=set)  # Of its document or its successor's.
     earlier_numbers: set = field(default_factory=set)  # Decided and open at its decision.
     may_cost_no_quota: bool = False
-    is_quota_exempt: bool = False  # It is pooled, and the operator abandoned it.
+    is_quota_exempt: bool = False  # The operator abandoned it.
     abandoned_ms: float = inf  # When the operator first did, even if a rollback lost that entry.
     is_commit_sent: bool = False
     commit_sites: set = field(default_factory=set)  # They were sent a commit, conflicting or not.
@@ -266,7 +266,7 @@ class Model:
         self.decided_numbers.add(number)
         self._counters["commit proved"] += not predecessors
 
-    def check_drop_refusal(self, release_id, number, roster, next_roster):
+    def check_drop_refusal(self, release_id, number, roster, next_roster, rules_version):
         has_drop = set(roster.site_names) - set(next_roster.site_names)
         has_drop |= self._get_dropped_sites(roster)
         require(has_drop, f"P4: attempt {number} got roster_changed without a drop")
@@ -279,9 +279,12 @@ class Model:
                 has_successor = not attempt.mechanism and has_drop != set(roster.site_names)
                 require(not has_successor, f"P2: the per-site attempt {number} was abandoned")
                 attempt.abandoned_ms = min(attempt.abandoned_ms, self._scheduler.now_ms)
-                attempt.may_cost_no_quota |= bool(attempt.mechanism)
-                # A repair can have charged its commits before.
-                attempt.is_quota_exempt = bool(attempt.mechanism) and not self.rollback_count
+                # Version 0.7.0 exempted only a pooled attempt.
+                if attempt.mechanism or rules_version >= 3:
+                    for item in self._list_chain(attempt):
+                        item.may_cost_no_quota = True
+                    # A repair can have charged its commits before.
+                    attempt.is_quota_exempt = not self.rollback_count
         self.withdrawn_numbers.add(number)
 
     def check_retryable_refusal(self, release_id, number):

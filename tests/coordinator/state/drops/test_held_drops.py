@@ -6,16 +6,18 @@ import pytest
 
 from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS
 from stickystats.coordinator.server.health import CoordinatorHealth
-from stickystats.coordinator.state.commands import AbandonReleases, ProposeRoster
+from stickystats.coordinator.state.commands import AbandonReleases, ProposeRoster, SettleAttempts
 from stickystats.coordinator.state.model import Account
 from stickystats.coordinator.state.registry.overview import list_holding_releases
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol import messages
+from stickystats.versions import RULES_VERSION
 from tests.coordinator.state.drops.test_supersession import admit_decided_count
 from tests.coordinator.state.test_bounded_work import TOLERANCE, count_lines
 from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import (
     DATASET,
+    POSITION,
     SITES,
     SPARE_SITE,
     CoordinatorLog,
@@ -237,3 +239,24 @@ def test_site_that_delays_a_held_drop_can_be_dropped_too():
     coordinator.abandon_release()
     coordinator.advance_time(DELAY_MS, STAYING_SITE)
     assert coordinator.is_dropped and not coordinator.machine.state.requests
+
+
+@pytest.mark.parametrize(("rules_version", "expected_cost"), [(2, "1"), (RULES_VERSION, "0")])
+@pytest.mark.parametrize("has_earlier_drop", [False, True])
+def test_abandoned_per_site_release_costs_no_quota(rules_version, expected_cost, has_earlier_drop):
+    log = CoordinatorLog(rules_version)
+    log.create_analyst("ada", "10")
+    log.decide_release(log.admit_count({"rho": 1}, "ada").release_id)
+    if has_earlier_drop:
+        log.change_roster(SITES[:2])
+        log.finish_sweeps()
+    log.change_roster([SPARE_SITE])
+    command = AbandonReleases(DATASET, log.dataset.proposed_roster_id, tuple(log.requests))
+    assert log.submit_command(command).refusal is None
+    log.finish_sweeps()
+    for name in SITES:
+        outcomes = dict.fromkeys(log.machine.state.sites[name].unsettled_attempts, True)
+        log.apply_entry(SettleAttempts(name, POSITION, outcomes))
+        assert log.dataset.get_charged_amount(name) == parse_amount("1")
+    account = log.machine.admission.ledger.quotas.get_account("ada", DATASET)
+    assert (account.charged, account.reserved) == (parse_amount(expected_cost), 0)

@@ -25,13 +25,23 @@ from stickystats.query.statistics.pooled import read_mechanism
 
 
 def add_unsettled_attempt(
-    state: CoordinatorState, archive: Archive, request: Request, sites: list[str]
+    state: CoordinatorState,
+    archive: Archive,
+    request: Request,
+    sites: list[str],
+    *,
+    is_abandoned: bool = False,
 ) -> None:
     costs = tuple(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
-    # A pooled commit is exempt. So was, in version 0.6.0, one from before a rollback.
+    # A pooled or abandoned commit is exempt. So was, in version 0.6.0, one from before a rollback.
     is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
+    if is_abandoned and state.rules_version >= 3:
+        is_exempt = True
+        for site in state.sites.values():  # Those that were dropped from a predecessor.
+            numbers = filter(site.unsettled_attempts.__contains__, request.supersedes)
+            site.unsettled_payers |= dict.fromkeys(numbers, "")
     payer = request.analyst if state.rules_version and not is_exempt else ""
     record = UnsettledAttempt(
         request.network_snapshot_id,

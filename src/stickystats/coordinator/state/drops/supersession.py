@@ -121,11 +121,12 @@ class Supersession:
         for request in requests:
             if not (lost_sites := self._list_lost_sites(request, roster_id)):
                 continue
+            is_abandoned = request.is_decided and self._lacks_successor(request, roster_id)
             if request.attempt:
-                add_unsettled_attempt(self._state, self._archive, request, lost_sites)
-            if request.is_decided and not (
-                request.withdrawal or self._lacks_successor(request, roster_id)
-            ):
+                add_unsettled_attempt(
+                    self._state, self._archive, request, lost_sites, is_abandoned=is_abandoned
+                )
+            if request.is_decided and not (request.withdrawal or is_abandoned):
                 network = self._archive.get_network(request.network_snapshot_id)
                 successor_id = successor_roster_ids.get(network.record.roster_id, roster_id)
                 snapshots = network.snapshots_by_site
