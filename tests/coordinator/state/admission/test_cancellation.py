@@ -3,6 +3,7 @@
 import pytest
 
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission import open_requests
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.model import Account
@@ -141,3 +142,41 @@ def test_deferred_cancellation_of_rules_version_2_replays(is_sent_again):
     log.decide_release(release_id)
     request = log.requests[release_id]
     assert (request.is_decided, request.withdrawal is None) == (is_sent_again, is_sent_again)
+
+
+def test_cancelled_request_counts_against_its_analyst_until_it_is_closed(log, monkeypatch):
+    monkeypatch.setattr(open_requests, "MAX_OPEN_REQUESTS_PER_ANALYST", 2)
+    release_ids = [log.admit_names([name], "ana").release_id for name in "ab"]
+    for release_id in release_ids:
+        cancel_release(log, release_id)
+    refusal = log.admit_names(["c"], "ana").refusal
+    assert refusal.code == "rate_limited" and "2 are cancelled" in refusal.detail
+    assert log.admit_names(["a"], "ana").release_id == release_ids[0]
+    assert log.admit_names(["d"], "ben").refusal is None
+    log.refuse_release(release_ids[1])
+    assert log.admit_names(["c"], "ana").refusal is None
+
+
+def exceed_share(log, analyst):
+    """Another analyst's requests lower the share of `analyst` below its use."""
+    for name, count in ((analyst, 10), (ADMINISTRATOR, 4)):
+        for index in range(count):
+            assert log.admit_names([f"{name}{index:04000000}"], name).refusal is None
+    assert log.admit_names(["new"], analyst).refusal.code == "rate_limited"
+
+
+def test_repeat_beyond_the_analysts_share_survives_the_payers_cancellation(log):
+    exceed_share(log, "ben")
+    release_id = admit_shared_request(log)
+    cancel_release(log, release_id)
+    log.refuse_release(release_id)
+    assert log.machine.get_visible_release(release_id).analyst == "ben"
+
+
+def test_repeat_that_cannot_be_recorded_is_refused(log, monkeypatch):
+    monkeypatch.setattr(open_requests, "JOINED_BYTES_PER_ANALYST", 200)
+    exceed_share(log, "ben")
+    release_id = admit_shared_request(log)
+    log.admit_names(["b"], "ana")
+    assert log.admit_names(["b"], "ben").refusal.code == "rate_limited"
+    assert log.admit_names(["a"], "ben").release_id == release_id

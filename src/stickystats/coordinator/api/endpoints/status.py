@@ -63,7 +63,7 @@ class StatusHandlers:
         pending: Iterable[Request]
         if caller.is_administrator:
             pending = (item for item in machine.state.requests.values() if item.active_requesters)
-            count = machine.admission.open_counts.total()
+            count = machine.admission.queue.payer_counts.total()
         else:
             pending = machine.admission.queue.list_requests(caller.name)
             count = len(pending)

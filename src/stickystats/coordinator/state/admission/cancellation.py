@@ -91,8 +91,6 @@ class Cancellations:
         """Return the group for a key of `analyst`, which that analyst's cancellation releases."""
         if self._state.rules_version < 3:
             return self._assign_shared_key_group(request)
-        if all(item.analyst != analyst for item in request.active_requesters):
-            analyst = ""  # The repeats that are not recorded share one group, to bound the count.
         if analyst not in request.delivery.key_groups_by_analyst:
             key_group = request.delivery.key_groups_by_analyst[analyst] = (
                 self._queue.allocate_sequence()

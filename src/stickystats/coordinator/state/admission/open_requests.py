@@ -8,13 +8,15 @@ from typing import Protocol
 
 from stickystats.coordinator.state.accounting.holders import add_count
 from stickystats.coordinator.state.archive import Archive
-from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Requester, Sweep
 
 MAX_OPEN_REQUESTS_PER_ANALYST = 512
 # Any analyst may use the shared part of each capacity. The rest is divided equally among all
 # analysts, because a pending release cannot be evicted for one who comes later.
 SHARED_OPEN_REQUESTS, MAX_OPEN_REQUESTS = 6144, 8192
 SHARED_OPEN_BYTES, MAX_OPEN_BYTES = 64 * 2**20, 80 * 2**20
+# Beyond its share, each analyst can still be recorded as a requester of others' open requests.
+JOINED_BYTES_PER_ANALYST = 128 << 10
 LEGACY_MAX_OPEN_BYTES = 64 * 2**20  # Of definitions, under `rules_version` 0.
 SWEEP_STEP_REQUESTS = 32  # Per entry and sweep. A change needs a new `rules_version`.
 
@@ -36,13 +38,16 @@ class OpenRequests:
         self._observer = observer
         self._definition_bytes = self._total_bytes = 0
         self._bytes_by_analyst: Counter[str] = Counter()
+        self._joined_bytes: Counter[str] = Counter()  # By analyst. Part of `_bytes_by_analyst`.
         self._by_sequence: dict[int, Request] = {}
         self._analyst_sequences: dict[str, list[int]] = defaultdict(list)  # Ascending.
         # Ascending, by dataset.
         self._sequences: dict[str, list[int]] = defaultdict(list)
         self._waiting_sequences: dict[str, list[int]] = defaultdict(list)
         self.waiting_count = 0
-        self.payer_counts: Counter[str] = Counter()
+        self.payer_counts: Counter[str] = Counter()  # By the first requester who has not cancelled.
+        # As `payer_counts`, and a request also counts for a cancelled payer until it is closed.
+        self.holder_counts: Counter[str] = Counter()
         self.network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         self.roster_counts: Counter[bytes] = Counter()  # By roster id.
         self.decided: dict[bytes, Request] = {}  # By release id, in no fixed order.
@@ -55,11 +60,15 @@ class OpenRequests:
 
     def check_capacity(self, analyst: str, size_bytes: int) -> None:
         """Raise `Refused` unless `analyst` may open another request."""
-        count, open_count = self.payer_counts[analyst], len(self._state.requests)
+        counts = self.holder_counts if self._state.rules_version >= 3 else self.payer_counts
+        count, open_count = counts[analyst], len(self._state.requests)
+        cancelled_count = count - self.payer_counts[analyst]
+        suffix = f"; {cancelled_count} are cancelled, and count until every site has aborted them"
+        suffix = suffix if cancelled_count else ""
         is_administrator = self._state.analysts[analyst].is_administrator
         if count >= MAX_OPEN_REQUESTS_PER_ANALYST and not is_administrator:
             detail = f"an analyst may have {MAX_OPEN_REQUESTS_PER_ANALYST} pending releases"
-            raise Refused("rate_limited", detail)
+            raise Refused("rate_limited", detail + suffix)
         if self._state.rules_version:
             share = max(1, (MAX_OPEN_REQUESTS - SHARED_OPEN_REQUESTS) // len(self._state.analysts))
             is_full = open_count >= SHARED_OPEN_REQUESTS and count >= share
@@ -68,12 +77,19 @@ class OpenRequests:
                 raise Refused(
                     "rate_limited",
                     f"{open_count} releases are pending, and analyst {analyst!r} has reached its "
-                    f"share with {count}, of {self._bytes_by_analyst[analyst]:,} bytes",
+                    f"share with {count}, of {self._bytes_by_analyst[analyst]:,} bytes{suffix}",
                 )
         else:
             is_full = self._definition_bytes >= LEGACY_MAX_OPEN_BYTES
         if is_full or open_count >= MAX_OPEN_REQUESTS:
             raise Refused("unavailable", "the queue of pending releases is full")
+
+    def can_join(self, requester: Requester) -> bool:
+        """Return whether `requester` can be added to an open request."""
+        if self.has_space(requester.analyst, requester.size_bytes):
+            return True
+        joined_bytes = self._joined_bytes[requester.analyst] + requester.size_bytes
+        return self._state.rules_version >= 3 and joined_bytes <= JOINED_BYTES_PER_ANALYST
 
     def has_space(self, analyst: str, size_bytes: int) -> bool:
         """An analyst gets at most three quarters of the shared bytes that the others leave."""
@@ -144,6 +160,10 @@ class OpenRequests:
         self.waiting_count += sign * (not request.attempt)
         if requesters := request.active_requesters:
             add_count(self.payer_counts, requesters[0].analyst, sign)
+        for analyst in {request.analyst, *(item.analyst for item in requesters[:1])}:
+            add_count(self.holder_counts, analyst, sign)
+        for requester in request.requesters[1:]:
+            add_count(self._joined_bytes, requester.analyst, sign * requester.size_bytes)
         add_count(self.network_counts, network_id, sign)
         network = self._archive.get_network(request.legacy.target_network_id or network_id)
         add_count(self.roster_counts, network.record.roster_id, sign)

@@ -1,9 +1,7 @@
 """Admission: the one order in which requests meet budgets, quotas, rotations and rosters."""
 
 from stickystats.coordinator.state.accounting.ledger import Demand, Ledger
-from stickystats.coordinator.state.accounting.restrictions import (
-    assign_restrictions,
-)
+from stickystats.coordinator.state.accounting.restrictions import assign_restrictions
 from stickystats.coordinator.state.admission.aborts import Aborts
 from stickystats.coordinator.state.admission.cancellation import Cancellations
 from stickystats.coordinator.state.admission.catalogue import Catalogue
@@ -21,24 +19,10 @@ from stickystats.coordinator.state.admission.open_requests import Observer, Open
 from stickystats.coordinator.state.admission.payer_selection import select_payer
 from stickystats.coordinator.state.admission.policies import SitePolicies
 from stickystats.coordinator.state.admission.pooled import PooledMechanisms
-from stickystats.coordinator.state.admission.refusals import (
-    QuotaExceeded,
-    redact_refusal,
-)
-from stickystats.coordinator.state.admission.saved_release_lookup import (
-    add_earlier_release,
-)
-from stickystats.coordinator.state.archive import (
-    Archive,
-    IdempotencyRecord,
-    Saved,
-)
-from stickystats.coordinator.state.commands import (
-    Admit,
-    CloseAttempt,
-    Publish,
-    Refuse,
-)
+from stickystats.coordinator.state.admission.refusals import QuotaExceeded, redact_refusal
+from stickystats.coordinator.state.admission.saved_release_lookup import add_earlier_release
+from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, Saved
+from stickystats.coordinator.state.commands import Admit, CloseAttempt, Publish, Refuse
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.drops.settlement import record_void_attempts
 from stickystats.coordinator.state.drops.supersession import Supersession
@@ -90,7 +74,7 @@ class Admission:
             self._confirm_request,
             self.aborts.withdraw_request,
         )
-        self.open_counts = self.queue.payer_counts
+        self.open_counts = self.queue.holder_counts
         self.open_network_counts = self.queue.network_counts
 
     def create_request(self, command: Admit, network_snapshot_id: bytes) -> Request:
@@ -215,7 +199,8 @@ class Admission:
     def _join_request(self, request: Request, equal: Request, command: Admit) -> None:
         """Let `equal` share the open `request`. Sites judge only the payer, so check the others."""
         analyst, [requester] = command.analyst, equal.requesters
-        if not (requesters := request.active_requesters):
+        requesters, has_rules_3 = request.active_requesters, self._state.rules_version >= 3
+        if not requesters and not (has_rules_3 and request.analyst == analyst):
             self.queue.check_capacity(analyst, requester.size_bytes)
         purposes = [item.purpose for item in requesters if item.analyst == analyst]
         if analyst in request.delivery.deferred_cancellations:
@@ -223,9 +208,11 @@ class Admission:
         if not purposes:
             self.policies.check_request(command, request)
         adds_purpose = bool(command.purpose.strip()) and not any(map(str.strip, purposes))
-        is_new = (not purposes or adds_purpose) and len(request.requesters) < MAX_REQUESTERS
-        # A repeat is never rejected for load. Beyond the analyst's share, it is only not recorded.
-        if not is_new or not self.queue.has_space(analyst, requester.size_bytes):
+        if purposes and not adds_purpose:
+            equal.requesters = []
+        elif len(request.requesters) >= MAX_REQUESTERS or not self.queue.can_join(requester):
+            if has_rules_3:  # Otherwise another requester's cancellation could end it.
+                raise Refused("rate_limited", f"the queue has no space to record {analyst!r}")
             equal.requesters = []
         self._merge_request(request, equal, command)
         if equal.requesters and not request.attempt:
