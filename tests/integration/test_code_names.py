@@ -9,6 +9,7 @@ from stickystats.demo.events import CONCEPTS_PATH, EVENT_SCHEMA_PATH, write_even
 from stickystats.ingest.vocabulary.build import build_vocabulary
 from stickystats.steward.operations import publish_snapshot
 from stickystats.store.options import LoadOptions
+from tests.support.events.exports import DATE, write_export
 from tests.support.network import run_command, start_network
 
 
@@ -50,3 +51,36 @@ def test_result_has_names_and_the_counts_of_expanded_sets(tmp_path):
     for text in (shown.stdout, result.to_table().to_html(), str(result.get_totals(by="drug"))):
         assert "M01AH01 celecoxib" in text
     assert result.to_table()["drug"][:2] == ["M01AH01", "M01AH05"]
+
+
+def test_axis_has_the_names_of_its_own_system(tmp_path):
+    """Each of two systems has the code, and the vocabulary lacks the third."""
+    systems = {"drugs": "rxnorm", "findings": "snomed", "procedures": "cpt"}
+    codes = {"drugs": "833671", "findings": "833671", "procedures": "83367"}
+    lines = ['dataset = "clinical"', 'key = "id"', 'columns.smoker.type = "boolean"']
+    texts = {"patients": "id,smoker\n1,true\n", "labs": None, "periods": None}
+    for table, system in systems.items():
+        lines += [f"events.{table}.start = {{ {DATE} }}"]
+        lines += [f'events.{table}.code = {{ type = "code", system = "{system}" }}']
+        texts[table] = f"id,start,code\n1,2020-01-01,{codes[table]}\n"
+    (schema_path := tmp_path / "schema.toml").write_text("\n".join(lines))
+    (concepts_path := tmp_path / "concepts.csv").write_text(
+        "system,code,name,parent\nrxnorm,83367,statin,\nrxnorm,833671,drug,\nsnomed,833671,finding,\n"
+    )
+    build_vocabulary(concepts_path, vocabulary_path := tmp_path / "vocabulary")
+    options = {"replica_count": 1, "coordinator_count": 1, "vocabulary_path": vocabulary_path}
+    with (
+        start_network(tmp_path, 1, "rho=10", schema_path, **options) as network,
+        network.create_client() as client,
+    ):
+        (source,), load = write_export(tmp_path / "export", texts)
+        network.publish_all(source=source, options=load)
+        define = {
+            "drug": "if(exists(findings), last(drugs).code, first(drugs).code)",
+            "finding": "first(findings x WHERE x.start >= first(drugs).start).code",
+            "procedure": "first(procedures).code",
+        }
+        axes = [{"column": name, "values": [codes[f"{name}s"]]} for name in define]
+        release = client.release("clinical", [Histogram(axes, rho="1")], define=define)
+    expected = {"drug": {"833671": "drug"}, "finding": {"833671": "finding"}, "procedure": {}}
+    assert release.statistics[0].code_names == expected

@@ -5,7 +5,6 @@ import math
 import os
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from functools import partial
@@ -331,14 +330,18 @@ class Client:
             dataset, codes=",".join(codes), system=system, relation=relation, limit=limit
         )
 
-    def _find_code_names(self, dataset: str, codes: list[str]) -> dict[str, str]:
-        """Omit a code that several systems have. A release is returned without names on failure."""
+    def _find_code_names(
+        self, dataset: str, definition: bytes, axis_index: int, codes: list[str]
+    ) -> dict[str, str]:
+        """A release is returned without names on failure."""
+        from stickystats.client.code_names import find_code_system  # It imports NumPy.
+
         try:
-            concepts = self.get_concepts(dataset, *codes)
-        except (ClientError, ValueError):
+            system = find_code_system(definition, axis_index, self.get_dataset(dataset).schema)
+            concepts = self.get_concepts(dataset, *codes, system=system) if system else []
+        except (ClientError, ValueError, KeyError):
             return {}
-        counts = Counter(concept.code for concept in concepts)
-        return {concept.code: concept.name for concept in concepts if counts[concept.code] == 1}
+        return {concept.code: concept.name for concept in concepts}
 
     def _list_concepts(self, dataset: str, **parameters: str | int | None) -> list[Concept]:
         query = urlencode({name: value for name, value in parameters.items() if value is not None})

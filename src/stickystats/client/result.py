@@ -74,10 +74,13 @@ class Result:
         self.axes, self.axis_names, self.legend = names.axes, names.axis_names, names.legend
         self.code_names: dict[str, dict[Value, str]] = {}
 
-    def add_code_names(self, find_names: Callable[[list[str]], Mapping[str, str]]) -> None:
-        """Fill `code_names`, with one call of `find_names` for each axis on a code."""
+    def add_code_names(
+        self, find_names: Callable[[bytes, int, list[str]], Mapping[str, str]]
+    ) -> None:
+        """Fill `code_names`. `find_names` gets the definition, an axis's index and its codes."""
         for index in self._names.code_axis_indexes:
-            names = find_names(list(filter(None, self.axes[index].labels)))
+            codes = list(filter(None, self.axes[index].labels))
+            names = find_names(bytes(self._encoded.definition), index, codes)
             self.code_names[self.axis_names[index]] = {code: names[code] for code in names}
 
     @cached_property
