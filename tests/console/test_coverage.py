@@ -27,6 +27,7 @@ def test_steps_include_or_exclude_and_state_what_happens_to_nulls(page, network)
     for text, expected_message in (
         ("", "Enter a condition"),
         ("(age > 5", "A parenthesis is not closed"),
+        ("age > 5) OR (sex = 'male'", "A parenthesis is closed but not opened"),
         ("age >", "the expression ends"),
         ("age > 10,000", "at position 9"),
     ):

@@ -1,10 +1,13 @@
 """A dataset and a release with events."""
 
+import json
+import re
+
 import pytest
 from playwright.sync_api import expect
 
 from stickystats.client.release import Release
-from tests.support.browser import get_button, sign_in
+from tests.support.browser import download_csv, get_button, sign_in
 from tests.support.events.exports import SCHEMA_TEXT, write_export
 from tests.support.network import start_network
 
@@ -37,6 +40,91 @@ def test_release_with_an_integer_above_53_bits_is_verified_and_named(page, netwo
     expect(page.locator("h1")).to_have_text(f"Count by {column_axis.column} and case")
     expect(page.locator(".refinement")).to_contain_text("costs rho 0.04")
     get_button(page, "Edit as new request").click()
-    expect(page.get_by_text("The console cannot edit definitions")).to_be_visible()
-    page.evaluate("location.hash = '#/request'")
+    expect(get_button(page, "Open release")).to_be_visible()
     expect(page.get_by_text("events: start, code, value")).to_be_visible()
+
+
+def open_release(page, network, statistics, **fields):
+    body = {"dataset": "clinical", "statistics": statistics, **fields}
+    response = network.call_api("POST", "/v1/releases?wait=60", body)
+    assert response.status == 200, response.body
+    sign_in(page, f"{network.url}/#/releases/{response.json()['id']}", network.token)
+    expect(page.get_by_text("1 signature verified")).to_be_visible()
+    return response.json()["id"]
+
+
+def test_long_definitions_and_omitted_rows_are_stated(page, network):
+    terms = [f"count(labs x WHERE x.value > {value})" for value in range(60)]
+    define = {"score": " + ".join(terms), "test": "first(labs).code"}
+    axes = [{"column": "score", "edges": list(range(0, 300, 4))}]
+    axes += [{"column": "test", "values": ["A1"]}]
+    statistic = {"kind": "histogram", "by": axes, "where": "exists(periods)", "rho": "0.01"}
+    release_id = open_release(page, network, [statistic], define=define)
+    legend = page.get_by_role("group", name="Definitions of the names").inner_text()
+    assert legend.count("count(") == len(terms) and "condition1 = exists(periods)" in legend
+    assert download_csv(page)[0]["definitions"] == legend.replace("\n", "; ")
+    expect(page.locator(".result h2")).to_have_text(re.compile(r"where condition1 \(rho=0.01\)$"))
+    names = set(re.findall(r"^(value\d) = ", legend, re.MULTILINE))
+    (code_name,) = re.findall(r"^(value\d) = .*\.code$", legend, re.MULTILINE)
+    (score_name,) = names - {code_name}
+    result = page.locator(".result")
+    expect(result).to_contain_text(f"Rows with {score_name} below 0, or of 296 or more, are in no")
+    expect(result).to_contain_text(f"Rows whose {code_name} is a code that the axis does not list")
+    releases = network.call_api("GET", "/v1/releases").json()["releases"]
+    (summary,) = next(item for item in releases if item["id"] == release_id)["statistics"]
+    assert "where condition1 (rho=0.01) with" in summary["description"] and "legend" not in summary
+
+
+def test_release_with_events_opens_as_the_same_request(page, network):
+    define = {"test": "first(labs).code", "day": "first(labs).start", "total": "count(labs[a])"}
+    axes = [{"column": "test", "values": ["A1", "B2"]}]
+    axes += [{"column": "day", "edges": ["2020-01-01", "2021-01-01"]}]
+    mean = {"kind": "mean", "column": "total", "lower": 0, "upper": 5, "by": axes, "rho": "0.01"}
+    count = {"kind": "count", "where": "exists(labs[a]) AND age > 30", "rho": "0.01"}
+    code_sets = {"a": {"codes": ["A1"]}}
+    release_id = open_release(page, network, [mean, count], define=define, code_sets=code_sets)
+    get_button(page, "Edit as new request").click()
+    expect(get_button(page, "Open release")).to_be_visible()
+    definition = page.get_by_label("condition1", exact=True)
+    text = definition.input_value()
+    definition.fill("exists(periods)")
+    page.reload()
+    expect(page.locator(".forecast").last).to_contain_text("condition1 = exists(periods)")
+    definition.fill("exists(drugs)")
+    expect(page.get_by_role("alert")).to_contain_text(
+        "define.condition1: at position 8: unknown name 'drugs'"
+    )
+    definition.fill(text)
+    get_button(page, "Open release").click()
+    expect(page).to_have_url(f"{network.url}/#/releases/{release_id}")
+
+
+def test_repeated_failure_to_edit_shows_one_error(page, network):
+    open_release(page, network, [{"kind": "count", "rho": "0.01"}])
+    for detail in ("first failure", "second failure"):
+        body = json.dumps({"status": 413, "code": "too_large", "detail": detail})
+        response = {"status": 413, "body": body, "content_type": "application/problem+json"}
+        page.route("**/request", lambda route, _, response=response: route.fulfill(**response))
+        get_button(page, "Edit as new request").click()
+        expect(page.get_by_role("alert")).to_have_text([detail])
+
+
+def test_catalogue_finds_a_release_by_its_filter_on_events(page, network):
+    condition = "exists(labs x WHERE has_code(x.code, 'B2') AND x.value > 3)"
+    statistic = {"kind": "count", "where": f"{condition} AND age = 41", "rho": "0.01"}
+    release_id = open_release(page, network, [statistic])
+    page.get_by_role("link", name="Catalogue").click()
+    search_field = page.get_by_label("Search", exact=True)
+    search_field.fill("count(labs m WHERE m.value >= 3.01 AND m.code = 'B2') > 0")
+    expect(page.get_by_role("status")).to_have_text("1 release")
+    expect(page.locator("a.entry")).to_have_attribute("href", f"#/releases/{release_id}")
+    search_field.fill(f"NOT {condition}")
+    expect(page.get_by_role("status")).to_have_text("0 releases")
+    search_field.fill(f"{condition} AND age = 41")
+    expect(page.get_by_role("status")).to_have_text("1 release")
+
+
+def test_unknown_code_set_suggests_inline_codes(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Where").fill("exists(labs[glucose])")
+    expect(page.get_by_label("Where")).to_have_accessible_description(re.compile(r"has_code\(x"))

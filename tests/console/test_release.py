@@ -311,10 +311,47 @@ def test_pending_release_can_be_cancelled(page, network):
         pending = network.request_release([{"kind": "count", "rho": "0.000123"}], wait_s=0).json()
         sign_in(page, f"{network.url}/#/releases/{pending['id']}", network.token)
         page.get_by_role("button", name="Cancel request").click()
+        expect(page.get_by_role("dialog")).to_contain_text(
+            "every request for this release: that of admin"
+        )
+        assert network.get_release(pending["id"], wait_s=0).status == 202
+        get_button(page, "Cancel every request").click()
         expect(page.get_by_role("heading", name="Cancelled request")).to_be_visible()
     finally:
         network.resume_node(*names)
     assert network.get_release(pending["id"]).json()["code"] == "cancelled"
+
+
+def test_cancelled_and_revoked_requesters_of_a_shared_release(page, network):
+    names, name = network.get_names(network.sites[-1]), "revoked-requester"
+    tokens = [create_analyst(network, name=name), create_analyst(network)]
+    network.pause_node(*names)
+    try:
+        for token in tokens:
+            statistics = [{"kind": "count", "rho": "0.000124"}]
+            release_id = network.request_release(statistics, wait_s=0, token=token).json()["id"]
+        sign_in(page, f"{network.url}/#/releases/{release_id}", tokens[1])
+        get_button(page, "Cancel request").click()
+        expect(page.get_by_text("You have no pending request for it")).to_be_visible()
+        page.reload()
+        expect(page.get_by_text("You have no pending request for it")).to_be_visible()
+        expect(get_button(page, "Cancel request")).to_be_hidden()
+        get_button(page, "Sign out").click()
+        sign_in(page, f"{network.url}/#/releases/{release_id}", tokens[0])
+        expect(get_button(page, "Cancel request")).to_be_visible()
+        network.call_api("DELETE", f"/v1/analysts/{name}/token")
+        expect(page.get_by_label("Token", exact=True)).to_be_visible()
+    finally:
+        network.resume_node(*names)
+
+
+def test_each_cases_axis_has_its_own_name(page, network):
+    axes = [{"cases": [f"age > {age}"]} for age in (10, 20, 30)]
+    release = network.request_release([{"kind": "histogram", "by": axes, "rho": "0.001"}]).json()
+    sign_in(page, f"{network.url}/#/releases/{release['id']}", network.token)
+    expected_names = ["case_a", "case_b", "case_c"]
+    expect(page.locator(".cells th")).to_contain_text(expected_names)
+    assert list(download_csv(page)[0])[:3] == expected_names
 
 
 def test_abandoned_release_is_not_shown_as_free(page, network):

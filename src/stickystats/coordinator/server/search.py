@@ -7,7 +7,6 @@ from hashlib import blake2b
 import msgspec
 from msgspec.structs import replace
 
-from stickystats.query.canonical.conditions import PredicateBuilder
 from stickystats.query.canonical.implication import (
     fits_truth_table,
     implies_condition,
@@ -23,11 +22,13 @@ from stickystats.query.canonical.predicate import (
     iterate_leaves,
 )
 from stickystats.query.canonical.predicate_codec import PredicateDecoder, encode_where
-from stickystats.query.canonical.simplify import Simplifier
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.events.compiler import Compiler
+from stickystats.query.events.graph import Graph
+from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.schema.model import Schema, decode_schema
+from stickystats.query.scopes import ColumnScope, EventScope, Scope
 from stickystats.query.statistics.model import Statistic
-from stickystats.query.syntax.parser import parse_where
 
 # A truth table's work is `_TABLE_WORK` plus the encoded size of its two predicates.
 _TABLE_WORK = 256
@@ -169,17 +170,31 @@ def _create_condition(term: Predicate, schema: Schema, measured_column: str | No
         for column in map(schema.get_column, {leaf.column for leaf in iterate_leaves(term)})
     )
     table_work = _TABLE_WORK + len(encode_where(term)) if fits_truth_table(term) else None
-    return _Condition(_hash_condition(term), term, replace(schema, columns=columns), table_work)
+    projected_schema = Schema(schema.dataset, schema.key, columns)
+    return _Condition(_hash_condition(term), term, projected_schema, table_work)
+
+
+def _build_predicate(where: str, schema: Schema) -> tuple[Predicate, Scope]:
+    """As in a request, but releases keep their codes, so none is validated."""
+    scope: Scope = ColumnScope(schema, None, MAX_CANONICALIZATION_STEPS, validates_codes=False)
+    try:
+        scope.parse_condition(where)
+        return scope.build_predicate(where), scope
+    except InvalidRequest:
+        if not schema.tables:
+            raise
+    scope = EventScope(Compiler(Graph(schema, None), {}, {}, validates_codes=False))
+    return scope.build_predicate(where), scope
 
 
 def _iterate_forms(
     where: str, schema: Schema, form_version: int, version: SchemaVersion
 ) -> Iterator[SearchedFilter]:
     """Yield the form of `where` in a count, and in a mean of each nullable column that it tests."""
-    simplifier = Simplifier(schema)
+    predicate, scope = _build_predicate(where, schema)
+    simplifier = scope.simplifier
+    schema = simplifier.schema  # It also has the derived columns.
     normalizer = Normalizer(simplifier, form_version)
-    builder = PredicateBuilder(simplifier, validates_codes=False)  # Releases keep their codes.
-    predicate = builder.build_predicate(parse_where(where, schema))
     columns = map(schema.get_column, {leaf.column for leaf in iterate_leaves(predicate)})
     names = [item.name for item in columns if item.nullable and item.type in ("integer", "decimal")]
     for name in (None, *names):

@@ -1,6 +1,7 @@
 """Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
 
 from fractions import Fraction
+from itertools import starmap
 
 import msgspec
 
@@ -18,7 +19,13 @@ from stickystats.query.events.vocabulary import VocabularySource, VocabularyUnav
 from stickystats.query.schema.model import decode_cached_schema
 from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic
-from stickystats.query.statistics.description import describe_statistic, format_where, make_readable
+from stickystats.query.statistics.description import (
+    describe_statistic,
+    format_where,
+    join_description,
+    make_readable,
+    split_description,
+)
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
 from stickystats.query.statistics.margins import get_margin
 from stickystats.query.statistics.model import CasesAxis, Statistic
@@ -34,10 +41,13 @@ MAX_TITLE_LENGTH = 120
 _KEPT_LENGTH = 250
 
 
-class Summary(msgspec.Struct, frozen=True):
+class Summary(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`legend` defines each generated name in full. Only a look-up by id has it."""
+
     kind: str
     description: str
     title: str
+    legend: list[str] = []
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -50,7 +60,12 @@ class Forecast(msgspec.Struct, frozen=True):
     warnings: list[StatisticWarning]
 
 
-def _shorten_description(text: str) -> str:
+def _shorten_description(text: str, legend: list[str]) -> str:
+    """The legend is cut separately, so that it does not hide the filter."""
+    return join_description(_cut_text(text), [_cut_text("; ".join(legend))] if legend else [])
+
+
+def _cut_text(text: str) -> str:
     """Cut the middle, so that a long list of edges does not hide the filter and the cost."""
     if len(text) <= MAX_DESCRIPTION_LENGTH:
         return text
@@ -65,7 +80,7 @@ def _create_title(statistic: Statistic) -> str:
     if statistic.measure is not None:
         title = f"{statistic.kind.capitalize()} of {statistic.measure.column}"
     if names := ["case" if isinstance(axis, CasesAxis) else axis.column for axis in statistic.axes]:
-        title += f" by {' and '.join(names)}"
+        title += f" by {' and '.join(dict.fromkeys(names))}"
     if statistic.where != TRUE:
         title += f": {format_where(statistic)}"
     elif title == "Count":
@@ -90,12 +105,13 @@ def summarize_release(
 ) -> list[Summary] | None:
     """Return None unless `search` matches the statistics' full descriptions."""
     statistics = list(map(decode_statistic, definitions))
-    descriptions = list(map(describe_statistic, statistics))
+    parts = list(map(split_description, statistics))
+    descriptions = starmap(join_description, parts)
     if search and not search.matches_entry(create_search_entry(statistics, descriptions), version):
         return None
     return [
-        Summary(statistic.kind, _shorten_description(description), _create_title(statistic))
-        for statistic, description in zip(statistics, descriptions, strict=True)
+        Summary(item.kind, _shorten_description(text, legend), _create_title(item), legend)
+        for item, (text, legend) in zip(statistics, parts, strict=True)
     ]
 
 
@@ -113,7 +129,7 @@ def forecast_statistic(
     row_count = None if expected_count is None else Fraction(expected_count)
     site_row_count = None if row_count is None else row_count / site_count
     return Forecast(
-        _shorten_description(describe_statistic(statistic)),
+        _shorten_description(*split_description(statistic)),
         statistic.cell_count,
         statistic.cost.unit,
         format_amount(statistic.cost.amount),

@@ -44,6 +44,15 @@ def format_where(statistic: Statistic) -> str:
 
 def describe_statistic(statistic: Statistic) -> str:
     """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
+    return join_description(*split_description(statistic))
+
+
+def join_description(text: str, legend: Sequence[str]) -> str:
+    return f"{text} with {'; '.join(legend)}" if legend else text
+
+
+def split_description(statistic: Statistic) -> tuple[str, list[str]]:
+    """Return the description without its legend, and the legend as in `make_readable`."""
     [(statistic, legend)] = make_readable([statistic])
     parts: list[str] = [statistic.kind]
     if measure := statistic.measure:
@@ -55,7 +64,7 @@ def describe_statistic(statistic: Statistic) -> str:
         parts.append(f"where {format_where(statistic)}")
     output = "pooled, " if statistic.pooled else ""
     parts.append(f"({output}{format_cost(statistic.cost)})")
-    return " ".join([*parts, "with", "; ".join(legend)] if legend else parts)
+    return " ".join(parts), legend
 
 
 def make_readable(statistics: Sequence[Statistic]) -> list[tuple[Statistic, list[str]]]:

@@ -83,6 +83,7 @@ export function revokeToken({ name, identity }, pageSignal) {
     content: createHint(
       "It will stop working at once.",
       identity && " So will single sign-on, until you issue a new token.",
+      ` The pending requests of ${name} are cancelled, and those of other analysts continue.`,
     ),
     acceptText: "Revoke token",
     onAccept: async (signal) => {

@@ -23,7 +23,7 @@ function fetchSteps({ result: { axes, pooled }, fetchIntervals }) {
 
 /** Returns a CSV file with a row per step, and a last one for the final cohort. */
 export async function createAttritionCsv(source) {
-  const { definition, axes, sites } = source.result;
+  const { definition, axes, sites, legend } = source.result;
   const { count, remaining } = await fetchSteps(source);
   const pooled = count.map((interval, index) => ({
     ...interval,
@@ -31,7 +31,7 @@ export async function createAttritionCsv(source) {
     remaining: remaining[index + 1] ?? remaining[index],
   }));
   const labels = axes.at(-1).labels.map((label) => label ?? "final cohort");
-  const result = { definition, axes: [{ column: null, labels }], pooled };
+  const result = { definition, axes: [{ column: null, labels }], pooled, legend };
   return createCsv({ ...result, sites: axes.length === 1 ? sites : {} }, ["start", "remaining"]);
 }
 
@@ -76,7 +76,9 @@ export async function renderAttrition(source) {
     createHint(
       "Each step removes the rows that match its case. The last remaining count is the final " +
         "cohort. ± is the 95% margin.",
-      Boolean(definition.events) && " A step keeps the rows for which its case is null.",
+      Boolean(definition.events) &&
+        " A step keeps the rows for which its case is null, as a comparison is for a patient " +
+          "who lacks the event or its value.",
       otherNames.length > 0 && ` Counts are totals over the cells of ${otherNames.join(" and ")}.`,
     ),
     explainValues(quantity, removed),

@@ -1,6 +1,12 @@
 // The cells of one entry of a document's `statistics`, which are row-major over its axes.
 
-export const getAxisName = (axis) => axis.column ?? "case";
+/** A callback for `axes.map`. Several cases axes get the names that the Python client generates. */
+export function getAxisName({ column }, index, axes) {
+  if (column !== null) return column;
+  const firstIndex = axes.findIndex((axis) => axis.column === null); // Cases axes are last.
+  if (axes.filter((axis) => axis.column === null).length === 1) return "case";
+  return `case_${"abcdefghijklmnopqrstuvwxyz"[index - firstIndex]}`;
+}
 
 /** Returns the labels of a cell, with null for a null cell and for no case. */
 export function getCellLabels(axes, cellIndex) {

@@ -23,9 +23,11 @@ function reserveNames(names, usedNames) {
 
 /**
  * Returns a CSV file with one row per cell: labels, pooled intervals and each site's value.
- * `extraNames` are further fields of a cell that hold an interval.
+ * `extraNames` are further fields of a cell that hold an interval. With a `legend`, the first row
+ * defines the generated names in a last column.
  */
-export async function createCsv({ definition, axes, pooled, sites = {} }, extraNames = []) {
+export async function createCsv(result, extraNames = []) {
+  const { definition, axes, pooled, sites = {}, legend = [] } = result;
   const siteNames = Object.keys(sites);
   const nestedNames = definition.kind === "variance" ? ["standard_deviation", "mean"] : extraNames;
   const bounds = ["estimate", "low", "high"];
@@ -33,6 +35,7 @@ export async function createCsv({ definition, axes, pooled, sites = {} }, extraN
   const usedNames = new Set();
   const valueTitles = reserveNames([...bounds, ...nestedTitles, ...siteNames], usedNames);
   const titles = [...reserveNames(axes.map(getAxisName), usedNames), ...valueTitles];
+  if (legend.length) titles.push(...reserveNames(["definitions"], usedNames));
   const encodedAxes = axes.map(({ column, labels }) => ({
     labels: labels.map((label) => encodeText(column === null ? (label ?? "otherwise") : label)),
   }));
@@ -44,7 +47,9 @@ export async function createCsv({ definition, axes, pooled, sites = {} }, extraN
       numbers.push(interval.estimate, interval.low, interval.high);
     }
     for (const values of siteValues) numbers.push(values[cellIndex]);
-    return [...getCellLabels(encodedAxes, cellIndex), ...numbers].join(",") + "\r\n";
+    const fields = [...getCellLabels(encodedAxes, cellIndex), ...numbers];
+    if (legend.length) fields.push(cellIndex ? "" : encodeText(legend.join("; ")));
+    return fields.join(",") + "\r\n";
   };
   const chunks = [titles.map(encodeText).join(",") + "\r\n"];
   for (let start = 0; start < pooled.length; start += CSV_CHUNK_ROWS) {

@@ -1,23 +1,45 @@
 // A document names a defined value by its digest. A description has readable names instead.
 
+import { createElement } from "../ui/dom.js";
+
 const COLUMN = /(?<="column":")#[0-9a-f]{64}/g;
 const QUOTED_NAME = /"(#[0-9a-f]{64})"/g;
+const UNABRIDGED_LENGTH = 100; // An abridged legend keeps at least so many of its first characters.
 
-/** Returns `result` with the names of query/statistics/naming.py in its axes. */
-export function nameDerivedColumns(result) {
-  const { definition, definitionText } = result;
-  if (!definition.events) return result;
+/** Returns the description of a catalogue's summary, without the legend at its end. */
+export function removeLegend({ description, legend }) {
+  const index = legend ? description.indexOf(` with ${legend[0].slice(0, UNABRIDGED_LENGTH)}`) : -1;
+  return index < 0 ? description : description.slice(0, index);
+}
+
+/** Shows the whole definition of each generated name, if there are any. */
+export function renderLegend({ legend }) {
+  const attributes = { tabindex: 0, role: "group", "aria-label": "Definitions of the names" };
+  return legend && createElement("pre.legend", attributes, legend.join("\n"));
+}
+
+/** Returns the names of query/statistics/naming.py, by digest. */
+export function getDerivedNames(definition) {
+  const names = new Map();
+  if (!definition.events) return names;
+  const definitionText = JSON.stringify(definition);
   const { inputs, graph, types } = definition.events;
   const usedNames = [...inputs, ...definitionText.match(/(?<="column":")[^"]*/g)];
   const isUsed = (name) => usedNames.some((usedName) => usedName.toLowerCase() === name);
   const counts = { condition: 0, value: 0 };
-  const names = new Map();
   for (const [index, digest] of [...new Set(definitionText.match(COLUMN))].sort().entries()) {
     const prefix = types[graph.outputs[index]] === "boolean" ? "condition" : "value";
     do counts[prefix]++;
     while (isUsed(prefix + counts[prefix]));
     names.set(digest, prefix + counts[prefix]);
   }
+  return names;
+}
+
+/** Returns `result` with readable names in its axes. */
+export function nameDerivedColumns(result) {
+  if (!result.definition.events) return result;
+  const names = getDerivedNames(result.definition);
   const renameInCase = (label) =>
     label?.replace(QUOTED_NAME, (text, digest) => names.get(digest) ?? text) ?? null;
   const axes = result.axes.map(({ column, labels }) => ({

@@ -21,7 +21,7 @@ import { formatCount, formatId } from "../ui/format.js";
 import { createAttritionCsv, hasAttrition } from "./attrition.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
-import { nameDerivedColumns } from "./names.js";
+import { nameDerivedColumns, removeLegend, renderLegend } from "./names.js";
 import { findReleaseId, waitForDocument } from "./pending.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { createRefinement } from "./refinement.js";
@@ -31,8 +31,9 @@ import { verifyDocument } from "./verification.js";
 
 const REFUSED_STATUS = 409;
 
-function renderResult(release, index, { description, title }, { dataset, signal }) {
-  const result = nameDerivedColumns(release.statistics[index]);
+function renderResult(release, index, summary, { dataset, signal }) {
+  const { description, title, legend } = summary;
+  const result = { ...nameDerivedColumns(release.statistics[index]), legend };
   const { definition } = result;
   const { columns } = dataset.schema;
   const gaps = listEdgeGaps(definition, columns);
@@ -56,7 +57,8 @@ function renderResult(release, index, { description, title }, { dataset, signal 
   return createElement(
     "section.card.result",
     {},
-    createElement("div.heading", {}, createElement("h2.code", {}, description), download),
+    createElement("div.heading", {}, createElement("h2.code", {}, removeLegend(summary)), download),
+    renderLegend(summary),
     gaps.map(renderNote),
     createDeferred(() => new ResultView(source).render()),
     clampNote && createHint(clampNote),
@@ -92,6 +94,11 @@ async function reopenRelease({ id, dataset }, { caller, signal }) {
 
 function renderHeading(release, blob, { statistics, cost, date }, context) {
   const { dataset } = context;
+  let errorView;
+  const showError = (error) => {
+    errorView?.remove();
+    heading.after((errorView = createError(error)));
+  };
   const shortId = formatId(release.id);
   const output = release.format === POOLED_FORMAT ? ", pooled totals only" : "";
   const parts = [
@@ -107,9 +114,7 @@ function renderHeading(release, blob, { statistics, cost, date }, context) {
   const heading = createHeading(
     statistics[0].title + (otherCount ? `, and ${formatCount(otherCount, "other statistic")}` : ""),
     subtitle,
-    createButton("Edit as new request", () =>
-      reopenRelease(release, context).catch((error) => heading.after(createError(error))),
-    ),
+    createButton("Edit as new request", () => reopenRelease(release, context).catch(showError)),
     createButton("Download signed JSON", () => downloadFile(`release-${shortId}.json`, blob)),
   );
   return heading;

@@ -1,6 +1,7 @@
 // Finds a release, and waits for it while it is pending.
 
 import { callApi, retryCall, waitForJson } from "../api/calls.js";
+import { showDialog } from "../ui/dialog.js";
 import {
   createButton,
   createCard,
@@ -11,6 +12,7 @@ import {
   setChildren,
 } from "../ui/dom.js";
 import { explainUnit } from "../ui/explanations.js";
+import { removeLegend, renderLegend } from "./names.js";
 
 const POLL_WAIT_S = 2;
 
@@ -24,38 +26,55 @@ export async function findReleaseId(prefix, signal) {
   throw new Error(`No saved release, and no pending one of yours, has the id ${prefix}.`);
 }
 
-/** Only its requesters and administrators can read a pending release's statistics. */
-async function renderQuestion({ parameter: releaseId, datasets, signal }) {
-  const [release] = (await waitForJson(`/v1/pending?id=${releaseId}`, { signal })).releases;
-  if (!release) return null;
+function renderQuestion(release, datasets) {
   const { unit } = datasets.find(({ name }) => name === release.dataset);
   return createCard(
     `Request to ${release.dataset}`,
-    release.statistics.map(({ description }) => createElement("code", {}, description)),
+    release.statistics.map((summary) => [
+      createElement("code", {}, removeLegend(summary)),
+      renderLegend(summary),
+    ]),
     createElement("p", {}, `It costs up to ${unit} ${release.cost}, once every site has answered.`),
     explainUnit(unit),
   );
 }
 
+function confirmCancellation({ analyst }, signal) {
+  const content = createHint(
+    `As an administrator, you cancel every request for this release: that of ${analyst}, and ` +
+      "those of any other analysts who asked the same. Each can send it again.",
+  );
+  const title = "Cancel it for everyone?";
+  return showDialog({ title, content, acceptText: "Cancel every request", signal });
+}
+
 /** The view is created once, so that a poll does not take the focus from its button. */
-function createPendingView(context) {
-  const { parameter: releaseId, signal } = context;
+function createPendingView({ parameter: releaseId, caller, datasets, signal }) {
   const notice = createElement("p.notice", { role: "status" });
   const [outcome, question] = [createElement("div.optional"), createElement("div")];
-  const button = createButton("Cancel request", async () => {
+  const showError = (error) => setChildren(outcome, createError(error));
+  let release;
+
+  /** Only its requesters and administrators can read or cancel a pending release. */
+  async function showRequest() {
+    [release] = (await waitForJson(`/v1/pending?id=${releaseId}`, { signal })).releases;
+    const text = "You have no pending request for it. It continues only for other analysts.";
+    button.hidden = !release;
+    setChildren(outcome, !release && createHint(text));
+    setChildren(question, release && renderQuestion(release, datasets));
+  }
+
+  async function cancelRequest() {
+    if (caller.is_administrator && !(await confirmCancellation(release, signal))) return;
     button.disabled = true;
-    try {
-      await callApi(`/v1/releases/${releaseId}`, { method: "DELETE", signal });
-      const text = "Your request is cancelled. The release continues only for other analysts.";
-      setChildren(outcome, createHint(text));
-    } catch (error) {
-      button.disabled = false;
-      setChildren(outcome, createError(error));
-    }
-  });
-  renderQuestion(context)
-    .catch(createError)
-    .then((content) => setChildren(question, content));
+    await callApi(`/v1/releases/${releaseId}`, { method: "DELETE", signal })
+      .then(showRequest)
+      .catch(showError);
+    button.disabled = false;
+  }
+
+  const button = createButton("Cancel request", cancelRequest, "secondary", { hidden: true });
+  showRequest().catch(showError);
   const heading = createHeading(
     "Pending release",
     "It finishes even if you close this page.",

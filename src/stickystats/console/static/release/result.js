@@ -138,7 +138,7 @@ export class ResultView {
       this.#getInterval(cellIndex),
     );
     if (labels.length === 1) return row;
-    const parts = labels.map((label, index) => `${getAxisName(this.#axes[index])} ${label}`);
+    const parts = this.#axes.map(getAxisName).map((name, index) => `${name} ${labels[index]}`);
     return { ...row, seriesIndex, group: parts.toSpliced(seriesAxisIndex, 1).join(", ") };
   }
 

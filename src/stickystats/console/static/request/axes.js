@@ -27,6 +27,8 @@ function createAxisForm(columns, names, draft, onChange, onRemove) {
   const casesField = createField(casesLabel, cases, "div.field.wide");
   const remove = createButton("Remove", onRemove, "quiet", { "aria-label": "Remove axis" });
 
+  const getValues = () => (select.value === draft.column ? draft.values : undefined); // Of a code.
+
   function updateFields() {
     casesField.hidden = select.value !== CASES;
     steps.element.hidden = select.value !== STEPS;
@@ -39,7 +41,8 @@ function createAxisForm(columns, names, draft, onChange, onRemove) {
   function readAxis(skippedControls) {
     if (select.value === STEPS) return { cases: steps.readCases(skippedControls) };
     if (select.value === CASES) return { cases: splitText(cases.value, "\n") };
-    return { column: select.value, edges: edgesField.hidden ? undefined : readEdges(edges) };
+    const axisEdges = edgesField.hidden ? undefined : readEdges(edges);
+    return { column: select.value, edges: axisEdges, values: getValues() };
   }
 
   function locateError(message) {
@@ -59,6 +62,7 @@ function createAxisForm(columns, names, draft, onChange, onRemove) {
   const readDraft = () => ({
     column: select.value,
     edges: edges.value,
+    values: getValues(),
     cases: cases.value,
     steps: steps.readDrafts(),
   });

@@ -1,5 +1,7 @@
 // The rows that a canonical definition leaves out of its cells, or keeps because of a null.
 
+import { getDerivedNames } from "../release/names.js";
+
 const getLeaves = (node) => (node.column ? [node] : (node.and ?? node.or ?? []).flatMap(getLeaves));
 
 /** `testLeaf` evaluates the leaves on `column`. Every other leaf has the value `otherValue`. */
@@ -17,9 +19,6 @@ const mustMatchNull = (node, column) => evaluateNode(node, column, includesNull,
 
 function describeAxisGaps({ column, type, edges }, where, columns) {
   const [first, last] = [edges[0], edges.at(-1)];
-  if (!Object.hasOwn(columns, column)) {
-    return `Rows with a value below ${first}, or of ${last} or more, are in no cell.`;
-  }
   const { min, max } = columns[column];
   const parse = type === "date" ? Date.parse : Number;
   const hasRange = (isOutside) =>
@@ -36,10 +35,21 @@ function describeAxisGaps({ column, type, edges }, where, columns) {
   );
 }
 
-/** Returns a sentence for each axis whose edges omit rows that the filter can select. */
-export function listEdgeGaps({ by = [], where = true }, columns) {
-  const axes = by.filter(({ edges }) => edges);
-  return axes.map((axis) => describeAxisGaps(axis, where, columns)).filter(Boolean);
+/** The range of a defined value is unknown, so its axis may always omit rows. */
+function describeDerivedGaps({ type, edges }, name) {
+  if (type === "code") return `Rows whose ${name} is a code that the axis does not list are in no cell.`;
+  return edges && `Rows with ${name} below ${edges[0]}, or of ${edges.at(-1)} or more, are in no cell.`;
+}
+
+/** Returns a sentence for each axis whose edges or codes omit rows that the filter can select. */
+export function listEdgeGaps(definition, columns) {
+  const { by = [], where = true } = definition;
+  const names = getDerivedNames(definition);
+  const describeGaps = (axis) =>
+    names.has(axis.column)
+      ? describeDerivedGaps(axis, names.get(axis.column))
+      : axis.edges && describeAxisGaps(axis, where, columns);
+  return by.map(describeGaps).filter(Boolean);
 }
 
 /** For each case of an attrition table, returns {isKept, text} for each null that reaches it. */

@@ -14,6 +14,7 @@ import { renderSiteNotice } from "../ui/sites.js";
 import { showPersistentWarning } from "../ui/warnings.js";
 import { createColumnsCard } from "./columns.js";
 import { getDefaultOutput } from "./defaults.js";
+import { createDefinitionsForm } from "./definitions.js";
 import { loadDraft, saveDraft } from "./drafts.js";
 import { renderCost, renderForecast } from "./estimate.js";
 import { StatisticList } from "./statistics.js";
@@ -30,6 +31,7 @@ export class RequestEditor {
   #context;
   #signal;
   #statistics;
+  #definitions; // Undefined unless the draft has `events`.
   #output;
   #estimate = null; // The estimate on display, which may precede the latest edit; or null.
   #estimateController = new AbortController();
@@ -49,7 +51,11 @@ export class RequestEditor {
     const draft = loadDraft(caller.name, dataset.name) ?? { statistics: [{}] };
     this.#context = context;
     this.#signal = signal;
-    this.#statistics = new StatisticList(dataset, draft.statistics, () => this.#handleEdit());
+    const columns = { ...dataset.schema.columns, ...draft.events?.columns };
+    const formDataset = { ...dataset, schema: { ...dataset.schema, columns } };
+    this.#statistics = new StatisticList(formDataset, draft.statistics, () => this.#handleEdit());
+    this.#definitions = draft.events && createDefinitionsForm(draft.events);
+    if (this.#definitions) this.#statistics.element.prepend(this.#definitions.element);
     this.#output = createSelect(OUTPUTS.slice(0, dataset.unit === "rho" ? 2 : 1));
     this.#output.value = draft.output ?? getDefaultOutput(dataset);
     this.#purpose.value = draft.purpose ?? "";
@@ -99,10 +105,13 @@ export class RequestEditor {
   }
 
   #readBody(skippedControls = new Set()) {
+    const { code_sets, define } = this.#definitions?.readDraft() ?? {};
     return {
       dataset: this.#context.dataset.name,
       output: this.#output.value === "sites" ? undefined : this.#output.value,
       purpose: this.#purpose.value || undefined,
+      code_sets,
+      define,
       statistics: this.#statistics.forms.map((form) => form.readStatistic(skippedControls)),
     };
   }
@@ -118,6 +127,7 @@ export class RequestEditor {
       output: this.#output.value,
       purpose: this.#purpose.value,
       statistics: this.#statistics.forms.map((form) => form.readDraft()),
+      events: this.#definitions?.readDraft(),
       releaseId,
     });
   }

@@ -17,6 +17,10 @@ const REWORDINGS = [
   [/^expected_count must be an integer/, "enter a whole number"],
   [/^margin\S* must be at least 1.*/, "enter a margin of at least 1"],
   [/^expected [^;]*'\)'[^;]*, but the expression ends/, "a parenthesis is not closed; add )"],
+  [
+    /; add it to the request's `code_sets`/,
+    "; write the codes in the filter, as in exists(TABLE x WHERE has_code(x.code, 'CODE', 'PREFIX*'))",
+  ],
   [/but found ',' at position \d+$/, "$&; write numbers without commas, such as 10000 or 0.5"],
 ];
 

@@ -12,6 +12,16 @@ const EXPLANATION =
   "Steps apply in order. A missing value meets no comparison, so “Keep only” removes that row, " +
   "and “Remove” keeps it.";
 
+/** Such a text would escape the parentheses that are put around it, as `a) OR (b` does. */
+function hasUnopenedParenthesis(text) {
+  let depth = 0;
+  for (const [token] of text.matchAll(/'[^']*'|"[^"]*"|[()]/g)) {
+    if (token === "(") depth++;
+    if (token === ")" && --depth < 0) return true;
+  }
+  return false;
+}
+
 /** `onChange` follows the changes that fire no input event. */
 export function createStepsForm(drafts, onChange) {
   const steps = [];
@@ -61,6 +71,9 @@ export function createStepsForm(drafts, onChange) {
       const text = condition.value.trim();
       if (skippedControls.has(condition)) return "FALSE";
       if (!text) throw new FieldError(condition, "Enter a condition, such as age >= 18.");
+      if (hasUnopenedParenthesis(text)) {
+        throw new FieldError(condition, "A parenthesis is closed but not opened; add ( or remove ).");
+      }
       return action.value === "include" ? `(${text}) IS NOT TRUE` : text;
     });
   }

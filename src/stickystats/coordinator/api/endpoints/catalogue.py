@@ -4,6 +4,8 @@ import re
 from functools import partial
 from typing import TypedDict
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.bodies import releases as bodies
@@ -75,6 +77,8 @@ class CatalogueHandlers:
         numbers = self._select_numbers(request.query.get("id"), before)
         page = await self.scan_catalogue(caller.name, dataset, search, limit, numbers)
         releases = list(map(self._add_charge, page["releases"]))
+        for release in () if request.query.get("id") else releases:
+            release["statistics"] = [replace(item, legend=[]) for item in release["statistics"]]
         return create_json_response(bodies.CataloguePage(releases=releases, next=page["next"]))
 
     async def _canonicalize_filter(
