@@ -4,7 +4,7 @@
 
 | Script | Effect | Cause | Fix |
 |---|---|---|---|
-| `study/survival_first_edge` | A survival of 1 for 0.6 | Only the last edge was checked. | A first edge above 0 is refused. |
+| `study/survival_first_edge` | A survival of 1 for 0.6 | Only the last edge was checked. | A first edge above `min_time` is refused. The first fix had a constant 0, which an independent tester (a model) showed to refuse complete tables. |
 | `derived/survival_omits_null_times` | 0.5 for 0.95 | The null cell was cut off unread. | It is refused above four margins. At one margin, noise alone would refuse one table in 40. |
 | `derived/survival_interval_omits_bin_bias` | Coverage of 5% | The estimate assumes censoring at the middle of a bin, and the interval had no allowance for that. | The interval extends to the curves with all censoring at the start and at the end of each bin. |
 | `derived/adjusted_ratio_ignores_weight_variance` | Coverage of 63 to 80% | The strata's sizes counted as constants. | Their variance is added, from the derivatives that the noise already used. |

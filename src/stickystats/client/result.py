@@ -305,6 +305,7 @@ class Result:
         axis: str,
         event: tuple[str, Selection],
         *,
+        min_time: float = 0,
         max_time: float = MAX_FOLLOW_UP_DAYS,
         sampling_error: bool = False,
         **grouping: Unpack[Grouping],
@@ -313,10 +314,11 @@ class Result:
 
         `event` is another axis and its cells with the event; all other rows are censored. The last
         edge must exceed `max_time`, the longest possible time, since later rows are not counted.
+        Likewise, the first must not exceed `min_time`.
         """
         derive = self._outcomes.get_survival
         return self._derive_table(
-            derive, grouping, axis, event, max_time, sampling_error=sampling_error
+            derive, grouping, axis, event, min_time, max_time, sampling_error=sampling_error
         )
 
     def _derive_table(

@@ -124,6 +124,7 @@ def test_survival_refuses_edges_that_can_omit_early_events():
     result = create_exact_result([[0, 10], [50, 0]], kind="histogram", by=[days, OUTCOME])
     with pytest.raises(ValueError, match="first edge of 'days' is 30"):
         result.get_survival("days", EVENT)
+    assert result.get_survival("days", EVENT, min_time=30)["estimate"] == pytest.approx([1, 5 / 6])
 
 
 @pytest.mark.parametrize("cost", [EXACT, {"epsilon": "0.1"}], ids=str)

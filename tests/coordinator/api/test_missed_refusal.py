@@ -12,7 +12,9 @@ from stickystats.coordinator.api.endpoints import releases
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.drops.redirects import follow_analyst
+from stickystats.coordinator.state.model import Refused
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
 
@@ -39,7 +41,7 @@ def post_with_missed_refusal(log, statistic, continue_release):
     return post_with_key(log, statistic, wait_for_release_change)
 
 
-def post_with_key(log, statistic, wait_for_release_change, take_barrier=None):
+def post_with_key(log, statistic, wait_for_release_change, take_barrier=None, check_token=None):
     async def submit_command(command, call):
         return log.submit_command(command)
 
@@ -51,7 +53,10 @@ def post_with_key(log, statistic, wait_for_release_change, take_barrier=None):
         **{"loop.time.return_value": 0.0},
     )
     authenticator = AsyncMock(**{"identify_caller.return_value": Caller("ada", False, b"ada")})
-    authenticator.check_local_token, authenticator.confirm_token.side_effect = Mock(), take_barrier
+    authenticator.check_local_token, authenticator.confirm_token.side_effect = (
+        Mock(side_effect=check_token),
+        take_barrier,
+    )
     queues = SimpleNamespace(run_job=AsyncMock(side_effect=lambda _, size, job, **options: job()))
     waiting_sites = AsyncMock(**{"fetch_sites.return_value": []})
     parser = BodyParser(backend, queues)
@@ -118,3 +123,24 @@ def test_new_key_is_bound_to_the_snapshot_that_the_log_has(log, monkeypatch, is_
     monkeypatch.setattr(log, "submit_command", submit_after_rotation)
     response = post_with_key(log, STATISTIC, AsyncMock(return_value=False), apply_rotation)
     assert response.status == 202 and json.loads(response.body)["id"] != old_id.hex()
+
+
+def test_post_whose_token_ends_gets_no_document_and_keeps_its_key_and_axes(log):
+    statistic = {"kind": "histogram", "by": [{"column": "sex"}], "rho": "1"}
+
+    async def wait_for_release_change(release_id, deadline_s, analyst):
+        await asyncio.to_thread(log.admit_count, statistic, ADMINISTRATOR)
+        log.submit_command(SetToken("ada", None))
+        log.finish_sweeps()
+        log.refuse_release(release_id)
+        log.finish_sweeps()
+        log.publish_release(release_id)
+        return True
+
+    error = Refused("unauthenticated", "")
+    response = post_with_key(log, statistic, wait_for_release_change, check_token=error)
+    assert (response.status, response.release_id) == (202, b"")
+    assert response.headers["Axis-Indexes"] == "[[0]]"
+    log.rotate_snapshot("site-a", "s1")
+    release_id = log.admit_count(statistic, "ada", "key").release_id
+    assert release_id.hex() == json.loads(response.body)["id"]

@@ -187,6 +187,10 @@ def derive_survival(
     axis: AxisArgument,
     *,
     event: EventCells,
+    min_time: Annotated[
+        float,
+        typer.Option(help="The shortest possible time, which the first edge must not exceed."),
+    ] = 0,
     max_time: Annotated[
         float, typer.Option(help="The longest possible time, which the last edge must exceed.")
     ] = MAX_FOLLOW_UP_DAYS,
@@ -198,6 +202,7 @@ def derive_survival(
     table = source.read_result(connection).get_survival(
         axis,
         _parse_axis_cells("--event", event),
+        min_time=min_time,
         max_time=max_time,
         sampling_error=sampling_error,
         **source.get_grouping(),

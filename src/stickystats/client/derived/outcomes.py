@@ -100,6 +100,7 @@ class OutcomeAnalysis(Cells):
         self,
         axis_name: str,
         event: AxisCells,
+        min_time: float,
         max_time: float,
         sampling_error: bool,
         grouping: Grouping,
@@ -119,10 +120,11 @@ class OutcomeAnalysis(Cells):
                 f"with a longer time were not counted; request a last edge above {max_time=:g}, or "
                 "pass a lower max_time if no row can exceed it"
             )
-        if axis.edges[0] > 0:
+        if not axis.edges[0] / 10**axis.scale <= min_time:
             raise ValueError(
                 f"the first edge of {axis_name!r} is {convert_units(axis, axis.edges[0])}, so rows "
-                "with a shorter time were not counted; request edges from 0"
+                f"with a shorter time were not counted; request a first edge at {min_time=:g}, or "
+                "pass a higher min_time if no row can be below it"
             )
         if axis.has_null_cell:
             self._check_null_times(axis_name, grouping)

@@ -121,20 +121,19 @@ class ReleaseHandlers:
             await self._authenticator.confirm_token(caller.token_hash)
             release_id = await self._admit_request(caller, request, key)
         request.body = b""  # A long-poll lasts minutes.
-        try:
-            while isinstance(
-                result := await self._wait_for_response(caller, release_id, view, deadline_s),
-                Redirect,
-            ):
-                archive = self._backend.machine.archive
-                release_id = follow_source(archive, release_id, request.source_digest)
-        except Refused as error:
-            if error.refusal.code != "unauthenticated":
-                raise
-            # A 401 would deny that the request was admitted. The poll gets it instead.
-            return _create_pending_response(release_id, view, [])
+        while isinstance(
+            result := await self._wait_for_response(caller, release_id, view, deadline_s), Redirect
+        ):
+            archive = self._backend.machine.archive
+            release_id = follow_source(archive, release_id, request.source_digest)
         if key is not None and request.selected_body:
             await self._check_released_key(caller, key, request.selected_body, release_id, result)
+        if result.release_id:
+            try:
+                self._authenticator.check_local_token(caller.token_hash)
+            except Refused:
+                # A 401 would deny that the request was admitted. The poll gets it instead.
+                result = _create_pending_response(release_id, view, [])
         if request.selected_body and (headers := request.selected_body.create_headers()):
             result.headers = {**result.headers, **headers}
         return result
@@ -387,8 +386,8 @@ class ReleaseHandlers:
                 return _create_pending_response(release_id, view, waiting_for)
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
-            # A revocation that precedes the release's end in the log has been applied too.
-            self._authenticator.check_local_token(caller.token_hash)
+            if is_poll:  # A revocation that precedes the release's end has been applied too.
+                self._authenticator.check_local_token(caller.token_hash)
         if release is None:
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
