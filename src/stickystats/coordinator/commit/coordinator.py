@@ -529,7 +529,8 @@ class Coordinator:
 
     def _get_shared_version(self, link: Link) -> int:
         """A site returns some of what it receives, maybe to another leader."""
-        return min(self._group.protocol_version, link.protocol_version)
+        site_version = link.protocol_version or get_group_version(self.machine.state, link.name)
+        return min(self._group.protocol_version, site_version)
 
     def _get_position(self, link: Link) -> messages.Position | None:
         logged = self.machine.state.sites[link.name].position

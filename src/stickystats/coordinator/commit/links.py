@@ -18,7 +18,6 @@ from stickystats.protocol.messages import (
     Status,
     encode,
 )
-from stickystats.versions import BASE_PROTOCOL_VERSION
 
 # A leader sends a status every second.
 SILENCE_TIMEOUT_MS = 3500.0
@@ -67,7 +66,7 @@ class Link:
     log_sequence: int = 0  # Of the coordinator's log position that the site has logged.
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
     package_version: str | None = None
-    protocol_version: int = BASE_PROTOCOL_VERSION  # Messages to the site must be valid in it.
+    protocol_version: int = 0  # Of the latest status. Messages to the site must be valid in it.
     drifted_datasets: tuple[str, ...] = ()
     blocked_datasets: dict[str, BlockReason] = field(default_factory=dict)
     version_mismatch_ms: float = -math.inf  # When a replica's protocol versions were last refused.
