@@ -61,6 +61,8 @@ FILE_VERSIONS_OFFSET = 18  # In the header of an SQLite file.
 ROWS_PER_STATEMENT = 128
 SCAN_KEY_COUNT = 128
 VERIFICATION_CHUNK_BYTES = 1 << 20
+# SQLite copies a bound value twice. A larger one is streamed, which writes its pages twice instead.
+MAX_BOUND_VALUE_BYTES = 8 << 20
 
 # A corrupt cell can change its type, and a misplaced page has valid rows of another table.
 _TYPE_ERRORS = (TypeError, AttributeError, UnicodeDecodeError, msgspec.DecodeError)
@@ -221,9 +223,14 @@ class RecordDatabase:
 
     def _write_value(self, table: str, row_id: int, value: Checkpoint | KeyBatch) -> None:
         body = msgspec.msgpack.encode(value)
-        self._writer.execute(
-            f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", (row_id, zlib.crc32(body), body)
-        )
+        head = (row_id, zlib.crc32(body))
+        if len(body) <= MAX_BOUND_VALUE_BYTES:
+            self._writer.execute(f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", (*head, body))
+            return
+        statement = f"INSERT OR REPLACE INTO {table} VALUES (?, ?, zeroblob(?))"
+        self._writer.execute(statement, (*head, len(body)))
+        with self._writer.blobopen(table, "body", row_id) as blob:
+            blob.write(body)
 
     def close(self) -> None:
         self._is_open = False
