@@ -24,4 +24,5 @@ No identity changes, and admission needs no new check, because it never relates 
 tester's script therefore still reports that charge. Drops under 0.7.0 are not recorded. If a request mixes costs, and
 another request later draws one of its statistics at the other cost, a repeat can get another free release.
 
-**Test.** `tests/coordinator/api/test_margins_after_drops.py`.
+**Test.** `tests/coordinator/api/test_margins_after_drops.py`. A test in `tests/integration/test_estimates.py` had expected
+the lower cost for a repeat; it now expects that for a new statistic, and no cost for the repeat.

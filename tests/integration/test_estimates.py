@@ -283,7 +283,7 @@ def test_rotation_makes_a_statistic_cost_again_and_retirement_is_foreseen(networ
     assert (refusal["code"], refusal["sites"]) == ("snapshot_retired", ["site-01"])
 
 
-def test_margin_follows_the_roster_but_a_retry_keeps_its_cost(create_network):
+def test_new_margin_follows_the_roster_but_a_repeat_keeps_its_cost(create_network):
     network = create_network(budget="epsilon=10", replica_count=1, coordinator_count=1)
     network.publish_all()
     (refusal,) = fetch_estimate(network, [build_count(1)])["refusals"]
@@ -300,8 +300,11 @@ def test_margin_follows_the_roster_but_a_retry_keeps_its_cost(create_network):
         return list(network.get_coordinator_budgets()) == ["site-01"]
 
     wait_until(is_roster_active)
-    (statistic,) = fetch_estimate(network, statistics)["statistics"]
+    new_count = statistics[0] | {"where": "age > 17"}
+    repeated, statistic = fetch_estimate(network, [*statistics, new_count])["statistics"]
+    assert (Decimal(repeated["epsilon"]), repeated["cost"]) == (old_epsilon, "0")
     assert Decimal(statistic["epsilon"]) < old_epsilon and 75 < statistic["margin"] <= 100
+    assert network.request_release(statistics).status == 200
     assert network.request_release(statistics, headers=headers).body == first.body
     assert network.request_release(statistics, snapshot=first.json()["snapshot"]).body == first.body
     assert get_charged(network) == old_epsilon
