@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from contextlib import closing
 from functools import partial
 from unittest.mock import patch
@@ -99,6 +100,29 @@ def test_small_jobs_run_while_heavy_jobs_block(fork_server, tmp_path):
             first_fifo.write(b"1")
         await asyncio.to_thread(paths[1].write_bytes, b"2")
         assert await heavy_results == [b"1", b"2"]
+
+    run_with_pool(fork_server, check_order)
+
+
+def compute_and_read(path):
+    stop_s = time.process_time() + 1.5 * pool_module.MAX_LIGHT_CPU_TIME_S
+    while time.process_time() < stop_s:
+        continue
+    return path.read_bytes()
+
+
+def test_light_jobs_that_compute_for_long_leave_a_worker_free(fork_server, tmp_path):
+    paths = [tmp_path / "first", tmp_path / "second"]
+    for path in paths:
+        os.mkfifo(path)
+
+    async def check_order(pool):
+        jobs = [pool.run_job(partial(compute_and_read, path), is_heavy=False) for path in paths]
+        results = asyncio.gather(*jobs)
+        await asyncio.sleep(0)  # Both workers are occupied.
+        assert await get_worker_pid(pool)
+        await asyncio.gather(*[asyncio.to_thread(path.write_text, path.name) for path in paths])
+        assert await results == [b"first", b"second"]
 
     run_with_pool(fork_server, check_order)
 

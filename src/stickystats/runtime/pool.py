@@ -10,12 +10,13 @@ import logging
 import os
 import pickle
 import select
+import signal
 import socket
 import sys
 import time
 import traceback
-from collections.abc import Callable, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack, suppress
 from typing import Any, Protocol, TypeVar, cast
 
 from stickystats.runtime.channel import Channel, create_socket_pair, encode_frame
@@ -26,10 +27,12 @@ from stickystats.runtime.scheduling import disable_wakeup_preemption
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_Outcome = tuple[object, Exception | None]
 
 MAX_WORKER_COUNT = 16
 MIN_WORKER_COUNT = 2  # Heavy jobs occupy at most half of the workers.
 MAX_JOB_ATTEMPTS = 2
+MAX_LIGHT_CPU_TIME_S = 0.5  # A job that takes longer becomes heavy.
 # From its submission. The largest job takes seconds, so only a hang or a flood reaches this.
 JOB_TIMEOUT_S = 120.0
 IDLE_TIMEOUT_S = 20.0
@@ -39,6 +42,10 @@ MAX_RETAINED_BYTES = 128 << 20
 
 class WorkerError(Exception):
     """A job timed out, or every worker that was given it died or failed to start."""
+
+
+class _NoHeavySlot(Exception):
+    """A running job became heavy while all slots for heavy jobs were occupied."""
 
 
 class ProcessStarter(Protocol):
@@ -68,15 +75,17 @@ class WorkerPool:
         self.job_count = 0  # Running and queued.
 
     async def run_job(self, job: Callable[[], T], *, is_heavy: bool) -> T:
-        """Call the picklable `job` in a worker. Raises its exception, or `WorkerError`."""
+        """Call the picklable `job` in a worker. Raises its exception, or `WorkerError`.
+
+        A light job that becomes heavy while no such slot is free is killed, and later runs again.
+        """
         self.job_count += 1
         try:
-            async with (
-                asyncio.timeout(JOB_TIMEOUT_S),
-                self._heavy_slots if is_heavy else nullcontext(),
-                self._slots,
-            ):
-                result, error = await self._run_attempts(job, is_heavy)
+            async with asyncio.timeout(JOB_TIMEOUT_S):
+                try:
+                    result, error = await self._run_in_slot(job, is_heavy)
+                except _NoHeavySlot:
+                    result, error = await self._run_in_slot(job, is_heavy=True)
         except TimeoutError:
             raise WorkerError(f"a job did not finish within {JOB_TIMEOUT_S:g} s") from None
         finally:
@@ -96,13 +105,28 @@ class WorkerPool:
         while self._idle_workers:
             self._idle_workers.pop().channel.close()
 
+    async def _run_in_slot(self, job: Callable[[], object], is_heavy: bool) -> _Outcome:
+        async def make_heavy() -> None:
+            nonlocal is_heavy
+            if not is_heavy:
+                if self._heavy_slots.locked():
+                    raise _NoHeavySlot
+                await slots.enter_async_context(self._heavy_slots)
+                is_heavy = True
+
+        async with AsyncExitStack() as slots:
+            if is_heavy:
+                await slots.enter_async_context(self._heavy_slots)
+            await slots.enter_async_context(self._slots)
+            return await self._run_attempts(job, is_heavy, make_heavy)
+
     async def _run_attempts(
-        self, job: Callable[[], object], is_heavy: bool
-    ) -> tuple[object, Exception | None]:
+        self, job: Callable[[], object], is_heavy: bool, make_heavy: Callable[[], Awaitable[None]]
+    ) -> _Outcome:
         for _ in range(MAX_JOB_ATTEMPTS):
             worker = self._take_worker(is_heavy)
             try:
-                outcome = await worker.run_job(job)
+                outcome = await worker.run_job(job, make_heavy)
             except OSError as error:
                 logger.warning("a worker process died or failed to start: %s", error)
             else:
@@ -128,7 +152,7 @@ class _Worker:
     def __init__(self, starter: ProcessStarter) -> None:
         self._starter = starter
         self._kill_process: Callable[[], None] | None = None
-        self._outcomes: asyncio.Queue[tuple[object, Exception | None] | None] = asyncio.Queue()
+        self._outcomes: asyncio.Queue[_Outcome | str | None] = asyncio.Queue()
         self.has_run_heavy_job = False
         self.channel = Channel(self._outcomes.put_nowait)
         self.channel.on_close = self._handle_close
@@ -137,7 +161,9 @@ class _Worker:
     def has_started(self) -> bool:
         return self._kill_process is not None
 
-    async def run_job(self, job: Callable[[], object]) -> tuple[object, Exception | None]:
+    async def run_job(
+        self, job: Callable[[], object], make_heavy: Callable[[], Awaitable[None]]
+    ) -> _Outcome:
         """Raises `OSError` if the process ends. Any exception, a cancellation too, kills it."""
         try:
             if self._kill_process is None:
@@ -146,7 +172,9 @@ class _Worker:
                     await self.channel.connect(own_socket)
                     self._kill_process = self._starter.start_process(_serve_jobs, [worker_socket])
             self.channel.send_message(job)
-            if (outcome := await self._outcomes.get()) is None:
+            while isinstance(outcome := await self._outcomes.get(), str):
+                await make_heavy()
+            if outcome is None:
                 raise ChildProcessError("its socket was closed")
         except BaseException:
             self.channel.close()
@@ -164,6 +192,13 @@ def _serve_jobs(sockets: Sequence[socket.socket]) -> None:
     disable_wakeup_preemption()
     retain_freed_memory(MAX_RETAINED_BYTES)
     (connection,) = sockets
+
+    def send_message(message: _Outcome | str) -> None:
+        for chunk in encode_frame([message]):
+            connection.sendall(chunk)
+
+    signal.signal(signal.SIGPROF, lambda *_: send_message("heavy"))
+    signal.siginterrupt(signal.SIGPROF, False)
     with connection.makefile("rb") as file, suppress(ConnectionError):
         while header := file.read(FRAME_LENGTH.size):
             (size_bytes,) = FRAME_LENGTH.unpack(header)
@@ -171,16 +206,18 @@ def _serve_jobs(sockets: Sequence[socket.socket]) -> None:
                 return
             (job,) = pickle.loads(frame)
             del frame  # So that the job can reuse its memory.
-            for chunk in encode_frame([_execute_job(job)]):
-                connection.sendall(chunk)
-            del job, chunk
+            send_message(_execute_job(job))
+            del job
             if not select.select([connection], [], [], IDLE_TIMEOUT_S)[0]:
                 release_memory()
 
 
 def _execute_job(job: Callable[[], Any]) -> tuple[Any, Exception | None]:
+    signal.setitimer(signal.ITIMER_PROF, MAX_LIGHT_CPU_TIME_S)
     try:
         return job(), None
     except Exception as error:
         error.add_note("In a worker:\n" + "".join(traceback.format_tb(error.__traceback__)))
         return None, error
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)

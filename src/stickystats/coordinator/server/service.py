@@ -73,8 +73,10 @@ class CoordinatorService:
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._tasks: dict[asyncio.Task[None], None] = {}  # In order of creation.
         self._pool = WorkerPool(fork_server, get_core_count())
+        # No analyst's job, however heavy, delays a document.
+        self._assembly_pool = WorkerPool(fork_server, get_core_count())
         self._transport = Transport(config)
-        self._assembler = Assembler(self._pool)
+        self._assembler = Assembler(self._assembly_pool)
         self._host = Host(
             config,
             self._transport,
@@ -127,6 +129,7 @@ class CoordinatorService:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
             self._pool.close()
+            self._assembly_pool.close()
 
     def _create_coordinator(self, group: Group) -> Coordinator:
         def update_site_authorities() -> None:
@@ -182,6 +185,7 @@ class CoordinatorService:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             await self._backend.check_long_polls()
             self._pool.stop_idle_workers()
+            self._assembly_pool.stop_idle_workers()
             if not self._fork_server.is_running():
                 logger.error("the fork server died or hangs; only a restart can replace it")
                 return self._lifecycle.request_restart(False, sys.executable)
