@@ -13,9 +13,9 @@ def replace_padding() -> None:
     run_program = _events.run_program
 
     def run_and_sleep(*arguments):
-        *program, delay_s, seed = arguments
+        *program, delay_s, seed, scan_blocks = arguments
         time.sleep(delay_s)
-        return run_program(*program, 0, seed)
+        return run_program(*program, 0, seed, scan_blocks)
 
     _events.run_program = run_and_sleep
 

@@ -55,7 +55,7 @@ def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
 
     monkeypatch.setattr(workers, "EVENT_SLOT_COUNT", 1)
     monkeypatch.setattr(workers.DrawWorkers, "_draw_event_values", draw_event_values)
-    monkeypatch.setattr(AnalystPool, "run_job", AsyncMock(return_value=EventPlan([], [], [], 1)))
+    monkeypatch.setattr(AnalystPool, "run_job", AsyncMock(return_value=EventPlan([], [], [], 1, 0)))
     uvloop.run(run_jobs())
     assert started_attempts == [1, 3, 0, 5]
     assert [number for number, values in results.items() if values == "retry"] == [2, 4]

@@ -24,6 +24,10 @@ class ExpressionTooLong(TooLarge):
     """The text of a filter or case exceeds its limit, which a saved release's request may do."""
 
 
+class TooCostly(TooLarge):
+    """Evaluating a request exceeds a limit, which a request for a saved release may do."""
+
+
 class UnmatchableCode(InvalidRequest):
     """A code pattern has a canonical form, but no new snapshot can have a code that matches it."""
 

@@ -16,6 +16,7 @@ from stickystats.query.canonical.predicate import TRUE, Predicate, count_nodes
 from stickystats.query.errors import (
     ExpressionTooLong,
     InvalidRequest,
+    TooCostly,
     TooLarge,
     UnmatchableCode,
     call_at,
@@ -107,6 +108,7 @@ class DefinedStatistic(NamedTuple):
 class DefinedRequest(NamedTuple):
     statistics: list[DefinedStatistic]
     set_warnings: list[SetWarning]
+    cost_error: str = ""  # The message of TooCostly. The request may only repeat a saved release.
 
 
 def decode_request(body: bytes) -> ReleaseRequest:
@@ -142,8 +144,10 @@ def define_statistics(
     validates_codes: bool = True,
 ) -> list[tuple[Statistic, bytes]]:
     """Return each canonical statistic with its definition. Raises InvalidRequest or TooLarge."""
-    results = define_request(request, schema, pooling, max_step_count, validates_codes).statistics
-    return [result[:2] for result in results]
+    defined = define_request(request, schema, pooling, max_step_count, validates_codes)
+    if defined.cost_error:
+        raise TooCostly(defined.cost_error)
+    return [result[:2] for result in defined.statistics]
 
 
 def define_request(
@@ -172,15 +176,20 @@ def define_request(
         if scope.resolver:
             scope.resolver.check_partial_sets()
         # These are the checks that sites run, so that none refuses an admitted definition.
-        statistics = [result.statistic for result in results]
+        statistics, cost_error = [result.statistic for result in results], ""
         if any(statistic.events for statistic in statistics):
-            bind_statistics(statistics, schema, vocabulary)
+            try:
+                bind_statistics(statistics, schema, vocabulary)
+            except TooCostly as error:
+                cost_error = str(error)
         else:
             check_scan_work(statistics, schema)
         for index, result in enumerate(results):
             if result.needs_check:
                 call_at(_LOCATIONS[index], decode_statistic, result.definition)
-        return DefinedRequest(results, scope.resolver.warnings if scope.resolver else [])
+        return DefinedRequest(
+            results, scope.resolver.warnings if scope.resolver else [], cost_error
+        )
 
     if not request.code_sets and not request.define:
         try:

@@ -5,10 +5,14 @@ import re
 
 import pytest
 
+from stickystats.privacy.amounts import Cost
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.events import operations as ops
-from stickystats.query.events.codec import decode_form, encode_form
+from stickystats.query.events.codec import decode_form
+from stickystats.query.events.form import build_event_form
 from stickystats.query.events.graph import Graph
+from stickystats.query.statistics.binding import bind_statistics
+from stickystats.query.statistics.model import EdgesAxis, Statistic
 from tests.support.events.fixtures import SCHEMA
 
 
@@ -108,14 +112,16 @@ def test_site_bounds_the_depth_of_a_form():
         decode_form(encode_nodes(LABS, *unions, build_node("count", 5000)), Graph(SCHEMA))
 
 
-def test_site_bounds_the_work_of_a_small_form(monkeypatch):
+def test_site_bounds_the_work_of_a_small_form():
     """Each union doubles the events. A union of equal operands would only double their weights."""
-    with monkeypatch.context() as patch:
-        patch.setattr("stickystats.query.events.work.MAX_EVENT_WORK", float("inf"))
-        graph = Graph(SCHEMA)
-        events = graph.add_node(ops.Table("labs"))
-        for gap_days in range(20):
-            events = graph.add_node(ops.Union(), events, graph.add_node(ops.Eras(gap_days), events))
-        encoded = encode_form([graph.add_node(ops.Count(), events)], graph)
+    graph = Graph(SCHEMA)
+    events = graph.add_node(ops.Table("labs"))
+    for gap_days in range(20):
+        events = graph.add_node(ops.Union(), events, graph.add_node(ops.Eras(gap_days), events))
+    count = graph.add_node(ops.Count(), events)
+    axis = EdgesAxis(count.column_name, "integer", 0, (0, 1), has_null_cell=True)
+    form = build_event_form([count], graph)
     with pytest.raises(TooLarge, match="work per patient"):
-        decode_form(encoded, Graph(SCHEMA))
+        bind_statistics(
+            [Statistic("histogram", Cost("rho", 1), axes=(axis,), events=form)], SCHEMA, None
+        )

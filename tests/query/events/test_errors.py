@@ -190,7 +190,7 @@ def test_work_grows_with_the_events_that_a_window_is_applied_to():
     ]
     assert works == sorted(set(works))
     with pytest.raises(TooLarge, match="work per patient"):
-        encode_text(f"exists({window.format('d12')})", definitions)
+        get_work(f"exists({window.format('d12')})", definitions)
 
 
 def test_66_costly_criteria_are_within_the_work_limit():

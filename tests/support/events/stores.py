@@ -5,11 +5,12 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
-from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.work import get_plane_count
 from stickystats.store.build.creation import create_store
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
+from stickystats.store.events.plan import plan_release
 from stickystats.store.options import LoadOptions, ignore_progress
 from stickystats.store.scan._scan import CHUNK_ROWS
 from stickystats.store.scan.snapshot import open_store
@@ -44,8 +45,9 @@ class PatientStore:
     def compute_planes(self, nodes):
         outputs = {node.column_name: node for node in nodes}
         columns = [replace(node.type, name=name) for name, node in outputs.items()]
-        program = plan_program(outputs, self.schema)
-        return self.store._derive_columns(self.store._file, columns, program)
+        schema = self.store._extend_schema(columns)
+        plan = plan_release(BoundRelease([], schema, outputs), self.schema)
+        return schema, self.store._derive_columns(self.store._file, schema, plan, False)
 
     def evaluate_nodes(self, nodes):
         """Return each patient's values, as `evaluate_outputs` does."""

@@ -59,7 +59,7 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     protocol_version: int  # The earliest that has every feature of the request.
     # Why a code pattern can match nobody. Such a request may only repeat an admitted release.
     spelling_error: str = ""
-    # Which expression is too long. Such a request may only repeat a saved release.
+    # What is too long or too costly. Such a request may only repeat a saved release.
     size_error: str = ""
     # Per statistic; see `DefinedStatistic`. Neither field affects the definitions.
     axis_indexes: tuple[tuple[int, ...], ...] = ()
@@ -187,6 +187,7 @@ def _define_request(
         _count_margins(request) > 0,
         get_required_version([statistic.kind for statistic in statistics]),
         spelling_error,
+        result.cost_error,
         axis_indexes=axis_indexes,
         set_warnings=tuple(result.set_warnings),
         order_columns=tuple(sorted(reads.order_columns)),

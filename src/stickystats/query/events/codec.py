@@ -17,7 +17,6 @@ from stickystats.query.errors import InvalidRequest, TooLarge, call_at, check_li
 from stickystats.query.events import operations as ops
 from stickystats.query.events.graph import Graph, check_operand_count
 from stickystats.query.events.nodes import Node, list_nodes
-from stickystats.query.events.work import check_event_work
 from stickystats.query.limits import MAX_DEFINITION_BYTES
 
 FORM_VERSION = 1
@@ -39,7 +38,6 @@ def encode_form(outputs: Sequence[Node], graph: Graph) -> bytes:
     """Raises InvalidRequest, or its subclass TooLarge, for a form that `decode_form` refuses."""
     if not outputs or any(node.fields or node.value_type.type == "codes" for node in outputs):
         raise InvalidRequest("a form needs one or more outputs, each one value per patient")
-    check_event_work(outputs, graph.schema)
     indexes = {node: index for index, node in enumerate(list_nodes(outputs))}
     nodes = [(node.operation, [indexes[operand] for operand in node.operands]) for node in indexes]
     encoded = msgspec.json.encode(_Form(nodes, [indexes[node] for node in outputs], FORM_VERSION))
@@ -50,9 +48,9 @@ def encode_form(outputs: Sequence[Node], graph: Graph) -> bytes:
 def decode_form(encoded: bytes, graph: Graph) -> list[Node]:
     """Return the outputs of untrusted bytes. Raises InvalidRequest, or its subclass TooLarge.
 
-    It checks types, overflow, code set digests, limits and work against the schema and vocabulary
-    of `graph`. It does not check that the form is fully simplified: another spelling is another
-    draw identity with its own charge.
+    It checks types, overflow, code set digests and limits against the schema and vocabulary of
+    `graph`, and `check_event_work` checks the cost. It does not check that the form is fully
+    simplified: another spelling is another draw identity with its own charge.
     """
     outputs = decode_nodes(encoded, graph.add_node)
     if call_at("invalid event form", partial(encode_form, graph=graph), outputs) != encoded:

@@ -10,8 +10,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from stickystats.query.errors import TooLarge
-from stickystats.query.events.limits import MAX_EVENT_WORK
+from stickystats.query.errors import TooCostly
+from stickystats.query.events import limits
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.planning.domains import (
     PATIENT_BITS,
@@ -19,11 +19,12 @@ from stickystats.query.events.planning.domains import (
     SEGMENT_LENGTH,
     CodeBounds,
     Domain,
+    count_patient_segments,
     get_max_weight,
 )
 from stickystats.query.events.planning.planner import plan_program
 from stickystats.query.events.planning.vectors import Vector, list_domains
-from stickystats.query.schema.model import Schema
+from stickystats.query.schema.model import DEFAULT_MAX_EVENTS, Schema
 
 _SET_ITEMS = 512  # See search_rectangles.
 _MAX_SHUFFLED_BITS = 24  # A wider column is unpacked without vector instructions.
@@ -90,6 +91,12 @@ _KERNEL_WORKS = {
 
 
 def get_patient_work(program: list[Vector], schema: Schema) -> float:
+    fixed_work, event_work = _get_works(program, schema)
+    return fixed_work + event_work * schema.max_events
+
+
+def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
+    """Return the costliest patient's work apart from the events, and that of each event."""
     event_works, segment_works = (
         defaultdict[Domain, float](float),
         defaultdict[Domain, float](float),
@@ -145,7 +152,7 @@ def get_patient_work(program: list[Vector], schema: Schema) -> float:
     )
     batch_work = patient_work * (1 << PATIENT_BITS) + len(program) * _STEP_WORK
     fixed_work += count_added_batches(program, domains, is_wide) * batch_work
-    return fixed_work + get_max_weight(event_works) * schema.max_events
+    return fixed_work, get_max_weight(event_works)
 
 
 def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: bool) -> float:
@@ -161,14 +168,48 @@ def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: b
 
 
 def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
-    """Return the work that one patient can cause, or raise TooLarge."""
-    program = plan_program({node.column_name: node for node in outputs}, schema)
-    if (work := math.ceil(get_patient_work(program, schema))) > MAX_EVENT_WORK:
-        raise TooLarge(
-            f"the request's work per patient is {work:,}, and the limit is {MAX_EVENT_WORK:,}; use "
-            "fewer criteria, merge the code sets of a union, or apply the criteria to first(events)"
-        )
+    """Return the work that one patient can cause. Raises TooCostly for any limit on the cost."""
+    nodes = {node.column_name: node for node in outputs}
+    program = plan_program(nodes, schema, limits.MAX_PLANNED_CODES)
+    fixed_work, event_work = _get_works(program, schema)
+    work = math.ceil(fixed_work + event_work * schema.max_events)
+    advice = (
+        "use fewer criteria, merge the code sets of a union, or apply the criteria to first(events)"
+    )
+    check_cost("work per patient", work, limits.MAX_EVENT_WORK, advice)
+    check_cost("work per event", math.ceil(event_work), limits.MAX_WORK_PER_EVENT, advice)
+    size_bytes = _estimate_patient_bytes(program, schema)
+    max_bytes = limits.MAX_PATIENT_BYTES * max(schema.max_events, DEFAULT_MAX_EVENTS)
+    check_cost("memory per patient in bytes", size_bytes, max_bytes // DEFAULT_MAX_EVENTS, advice)
+    advice = "use fewer sets, or split the request"
+    kinds = [vector.reference.kind for vector in program if vector.reference]
+    description = "number of code sets on the patients' `codes` columns"
+    check_cost(description, kinds.count("patient_codes"), limits.MAX_PATIENT_CODE_SETS, advice)
     return work
+
+
+def check_cost(description: str, cost: int, limit: int, advice: str) -> None:
+    if cost > limit:
+        raise TooCostly(
+            f"the request's {description} is {cost:,}, and the limit is {limit:,}; {advice}"
+        )
+
+
+def _estimate_patient_bytes(program: list[Vector], schema: Schema) -> int:
+    """Estimate `measure_largest_patient` of machine.c. A vector is kept until its last use."""
+    domains, live_vectors = list_domains(program), set[Vector]()
+    length = max_length = 0
+    for vector in reversed(program):
+        for operand in {*vector.operands} - live_vectors:
+            live_vectors.add(operand)
+            length += operand.domain.max_count
+        max_length = max(max_length, length)
+        length -= vector.domain.max_count * (vector in live_vectors)
+    return (
+        (8 if any(vector.is_wide for vector in program) else 4) * max_length
+        + _MAX_SCRATCH_BYTES * max([domain.max_count for domain in domains])
+        + _SEGMENT_BYTES * count_patient_segments(domains, schema.max_events)
+    )
 
 
 def _get_search_work(bounds: CodeBounds, schema: Schema) -> float:

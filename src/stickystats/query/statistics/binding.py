@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from stickystats.query.canonical.predicate_codec import NOT_CANONICAL
 from stickystats.query.errors import InvalidRequest
+from stickystats.query.events import limits
 from stickystats.query.events import operations as ops
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.expansion import SetExpression
@@ -19,7 +20,7 @@ from stickystats.query.events.graph import Graph
 from stickystats.query.events.nodes import Node, is_derived_column
 from stickystats.query.events.value_types import require_type
 from stickystats.query.events.vocabulary import Vocabulary
-from stickystats.query.events.work import check_event_work
+from stickystats.query.events.work import check_cost, check_event_work
 from stickystats.query.schema.model import Schema
 from stickystats.query.statistics.model import (
     Axis,
@@ -30,7 +31,7 @@ from stickystats.query.statistics.model import (
     check_statistic,
     list_derived_columns,
 )
-from stickystats.query.statistics.work import check_scan_work
+from stickystats.query.statistics.work import check_scan_work, get_plane_count
 
 
 class BoundRelease(NamedTuple):
@@ -44,11 +45,13 @@ class BoundRelease(NamedTuple):
 def bind_statistics(
     statistics: Sequence[Statistic], schema: Schema, vocabulary: Vocabulary | None
 ) -> BoundRelease:
-    """`statistics` may be untrusted. Raises InvalidRequest or VocabularyUnavailable."""
+    """`statistics` may be untrusted. Raises InvalidRequest or VocabularyUnavailable.
+
+    TooCostly implies that every other check has passed.
+    """
     binder = _Binder(Graph(schema, vocabulary))
     bound = list(map(binder.bind_statistic, statistics))
     nodes = {name: binder.nodes[name] for item in bound for name in list_derived_columns(item)}
-    check_event_work(nodes.values(), schema)
     axis_names = {
         axis.column for item in bound for axis in item.axes if not isinstance(axis, CasesAxis)
     }
@@ -60,6 +63,9 @@ def bind_statistics(
     for statistic in bound:
         check_statistic(statistic, extended_schema)
     check_scan_work(bound, extended_schema)
+    plane_count, advice = sum(map(get_plane_count, columns)), "send its statistics separately"
+    check_cost("number of bits of defined values", plane_count, limits.MAX_DERIVED_PLANES, advice)
+    check_event_work(nodes.values(), schema)
     return BoundRelease(bound, extended_schema, nodes)
 
 

@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from mmap import mmap
 
 from stickystats.store.build.output import Array
@@ -28,6 +29,7 @@ def run_program(
     padding_bytes: bytes,
     padding_time_s: float,
     padding_seed: int,
+    scan_blocks: Callable[[object], object] | None = None,
     /,
 ) -> int:
     """Run without the GIL, and return the arena's size in bytes.
@@ -41,4 +43,7 @@ def run_program(
 
     The call also spends `padding_time_s` of CPU time on synthetic patients, whose values are the
     PADDING_BYTES of `padding_bytes`.
+
+    With `scan_blocks`, each output has only `_scan.BLOCK_ROWS` rows. It is called with a block
+    source for one call of `_scan.scan_rows`, which then runs the program and its padding.
     """

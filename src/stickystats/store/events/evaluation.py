@@ -4,11 +4,11 @@ import mmap
 import random
 from collections import deque
 from collections.abc import Callable, Mapping
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
-from stickystats.query.events.planning.domains import CodeBounds, Domain, count_patient_segments
+from stickystats.query.events.planning.domains import CodeBounds, Domain
 from stickystats.query.events.planning.vectors import MAX_INDEX, NULL, Vector, list_domains
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.work import get_plane_count
@@ -16,16 +16,21 @@ from stickystats.store.build.output import Array, read_array
 from stickystats.store.encoding import get_null_ordinal
 from stickystats.store.events import _events
 from stickystats.store.events.layout import count_blocks
+from stickystats.store.events.plan import EventPlan
 from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks
-from stickystats.store.scan._scan import CHUNK_ROWS, LINE_BYTES
+from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, LINE_BYTES
 
 # Each evaluation draws its limit. At a fixed one, a single event could always split a batch.
 BATCH_BYTES_RANGE = (4 << 20, 12 << 20)
+# Larger outputs are scanned block by block. At a fixed limit, one row could always decide that.
+OUTPUT_BYTES_RANGE = (32 << 20, 64 << 20)
 INSTRUCTION_SET = _events.get_instruction_sets()[0]
 
 # Sets, in each bitmap, the rows that have a code within the bounds in the named column.
 BitmapFiller = Callable[[Mapping[tuple[str, CodeBounds], Array]], object]
+# Scans the outputs, which have one block each, with the given source for `_scan.scan_rows`.
+BlockScanner = Callable[[Mapping[str, Array], object], object]
 
 _MAX_IDLE_ARENA_BYTES = 64 << 20
 
@@ -50,15 +55,26 @@ class EventEvaluation:
         self._schema = schema
         self._row_count = row_count
         self._plane_bytes = count_chunks(row_count) * CHUNK_ROWS // 8
+        self._output_plane_bytes = self._plane_bytes
         self._dtype: np.dtype[np.signedinteger] = np.dtype(np.int64)  # Of every vector.
         self._outputs: dict[str, Array] = {}
         self._bitmaps: dict[tuple[str, CodeBounds], Array] = {}
         self._search_numbers: dict[CodeBounds, int] = {}
 
     def compute_planes(
-        self, program: list[Vector], fill_bitmaps: BitmapFiller, delay_s: float
+        self,
+        plan: EventPlan,
+        fill_bitmaps: BitmapFiller,
+        delay_s: float,
+        scan_blocks: BlockScanner | None = None,
     ) -> dict[str, Array]:
-        """Return each derived column's planes. Raises ValueError if the file is inconsistent."""
+        """Return each derived column's planes. Raises ValueError if the file is inconsistent.
+
+        With `scan_blocks`, the planes have one block of rows at a time, and only it reads them.
+        """
+        program = plan.program
+        if scan_blocks:
+            self._output_plane_bytes = BLOCK_ROWS // 8
         self._dtype = np.dtype(np.int64 if any(item.is_wide for item in program) else np.int32)
         domains = {domain: number for number, domain in enumerate(list_domains(program))}
         indexes = {vector: index for index, vector in enumerate(program)}
@@ -87,12 +103,13 @@ class EventEvaluation:
                 for domain in list(domains)[1:]
             ],
             steps,
-            min(count_patient_segments(domains, self._schema.max_events), MAX_INDEX),
+            min(plan.patient_segment_count, MAX_INDEX),
             _random.randint(*BATCH_BYTES_RANGE),
             self._describe_dictionary(),
             _get_padding_bytes(),
             delay_s,
             _random.getrandbits(64),
+            partial(scan_blocks, self._outputs) if scan_blocks else None,
         )
         try:
             arena = _idle_arenas.pop()
@@ -130,7 +147,7 @@ class EventEvaluation:
                 scan = (*vector.operands, vector)[0].domain
                 return (*self._tables.columns[scan.table or ""][name], *vector.parameters), None
             case "patient_codes":
-                bitmap = self._bitmaps[name, bounds] = self._allocate_planes(1)
+                bitmap = self._bitmaps[name, bounds] = _allocate_planes(self._plane_bytes)
                 return (1, 0, -1), bitmap
             case "patient_column":
                 parameters = _describe_planes(self._schema.get_column(name))
@@ -140,14 +157,20 @@ class EventEvaluation:
                 )
             case "output":
                 parameters = _describe_planes(self._schema.get_column(name))
-                planes = self._outputs[name] = self._allocate_planes(parameters[0])
-                return parameters, planes
+                self._outputs[name] = _allocate_planes(parameters[0] * self._output_plane_bytes)
+                return parameters, self._outputs[name]
 
-    def _allocate_planes(self, plane_count: int) -> Array:
-        """A new mapping would cost page faults, whereas the heap's memory is reused."""
-        size_bytes = plane_count * self._plane_bytes
-        array = np.zeros(size_bytes + LINE_BYTES, np.uint8)
-        return array[-array.__array_interface__["data"][0] % LINE_BYTES :][:size_bytes]
+
+def can_keep_outputs(columns: list[Column], row_count: int) -> bool:
+    """Return whether the planes of `columns` are small enough to be computed before their scan."""
+    size_bytes = sum(map(get_plane_count, columns)) * row_count // 8
+    return size_bytes < _random.randint(*OUTPUT_BYTES_RANGE)
+
+
+def _allocate_planes(size_bytes: int) -> Array:
+    """A new mapping would cost page faults, whereas the heap's memory is reused."""
+    array = np.zeros(size_bytes + LINE_BYTES, np.uint8)
+    return array[-array.__array_interface__["data"][0] % LINE_BYTES :][:size_bytes]
 
 
 @cache

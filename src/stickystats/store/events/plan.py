@@ -2,8 +2,9 @@
 
 from typing import NamedTuple
 
+from stickystats.query.events.planning.domains import count_patient_segments
 from stickystats.query.events.planning.planner import plan_program
-from stickystats.query.events.planning.vectors import Vector
+from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.events.work import get_patient_work
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.binding import BoundRelease
@@ -20,6 +21,7 @@ class EventPlan(NamedTuple):
     columns: list[Column]  # The derived ones, which `program` writes.
     program: list[Vector]
     patient_time_s: float  # The most CPU time that one patient adds to `program`.
+    patient_segment_count: int  # Computing it sorts all code sets.
 
 
 def plan_release(release: BoundRelease, store_schema: Schema) -> EventPlan:
@@ -28,4 +30,5 @@ def plan_release(release: BoundRelease, store_schema: Schema) -> EventPlan:
     patient_time_s = get_patient_work(program, store_schema) * DURATION_S_PER_WORK
     if len(program) > _MAX_SHORT_STEP_COUNT:
         patient_time_s *= _LONG_PROGRAM_FACTOR
-    return EventPlan(release.statistics, columns, program, patient_time_s)
+    segment_count = count_patient_segments(list_domains(program), store_schema.max_events)
+    return EventPlan(release.statistics, columns, program, patient_time_s, segment_count)

@@ -38,9 +38,11 @@ def scan_rows(
     output: npt.NDArray[np.int64],
     next_block: bytearray,
     shift: int,
+    block_source: object = None,
     /,
 ) -> bool:
     """Fill `output`, without the GIL. Return False if `mapping` is damaged.
 
     Calls that share `next_block`, which starts as 8 zero bytes, divide the rows between them.
+    A call with a `block_source` of `_events.run_program` must scan all rows itself.
     """

@@ -7,7 +7,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from stickystats.privacy.amounts import Cost
 from stickystats.query.canonical.predicate import HasCode
-from stickystats.query.events.planning.vectors import Vector, list_domains
+from stickystats.query.events.planning.vectors import list_domains
 from stickystats.query.schema.code_systems import CodeSystem
 from stickystats.query.schema.model import MAX_ROW_CODES, Column, Schema
 from stickystats.query.schema.units import MAX_MAGNITUDE
@@ -27,7 +27,7 @@ from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic, check_statistic
 from stickystats.store.build.output import Array
 from stickystats.store.events.delay import get_patient_load_time_s
-from stickystats.store.events.evaluation import EventEvaluation
+from stickystats.store.events.evaluation import BlockScanner, EventEvaluation, can_keep_outputs
 from stickystats.store.events.plan import EventPlan, plan_release
 from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
@@ -226,10 +226,11 @@ class Store:
         planner: Planner,
         releases: Sequence[Sequence[Statistic]],
         hides_row_codes: bool,
+        block_source: object = None,
     ) -> list[list[npt.NDArray[np.int64]]]:
         """The delays run on this thread, or the next scan's start would show this one's end."""
         program = planner.compile_program(releases)
-        output = self._run_program(file, program)
+        output = self._run_program(file, program, block_source)
         values = [[output[part] for part in slices] for slices in program.output_slices]
         if delay_s := sample_chunk_delay_s(program.work):
             time.sleep(delay_s)
@@ -243,32 +244,47 @@ class Store:
     def _scan_events(
         self, file: _MappedFile, plan: EventPlan, is_delayed: bool
     ) -> list[npt.NDArray[np.int64]]:
-        patient_time_s = plan.patient_time_s if is_delayed else 0
-        schema, planes = self._derive_columns(file, plan.columns, plan.program, patient_time_s)
-        planner = Planner(schema, file.layout, planes)
-        return self._scan_releases(file, planner, [plan.statistics], is_delayed)[0]
+        schema, releases = self._extend_schema(plan.columns), [plan.statistics]
+        values: list[npt.NDArray[np.int64]] = []
+
+        def scan_planes(planes: Mapping[str, Array], block_source: object = None) -> None:
+            planner = Planner(schema, file.layout, planes)
+            values.extend(self._scan_releases(file, planner, releases, is_delayed, block_source)[0])
+
+        if can_keep_outputs(plan.columns, self.manifest.row_count):
+            scan_planes(self._derive_columns(file, schema, plan, is_delayed))
+        else:
+            self._derive_columns(file, schema, plan, is_delayed, scan_planes)
+        return values
+
+    def _extend_schema(self, columns: list[Column]) -> Schema:
+        schema = self.manifest.schema
+        return replace(schema, columns=(*schema.columns, *map(_narrow_column, columns)))
 
     def _derive_columns(
         self,
         file: _MappedFile,
-        columns: list[Column],
-        vectors: list[Vector],
-        patient_time_s: float = 0,
-    ) -> tuple[Schema, dict[str, Array]]:
-        """Return the store's schema with `columns` added, and their planes."""
-        schema, row_count = self.manifest.schema, self.manifest.row_count
-        schema = replace(schema, columns=(*schema.columns, *map(_narrow_column, columns)))
+        schema: Schema,
+        plan: EventPlan,
+        is_delayed: bool,
+        scan_blocks: BlockScanner | None = None,
+    ) -> dict[str, Array]:
+        """Return the planes of the derived columns of `schema`, as `compute_planes` does."""
+        row_count, patient_time_s = self.manifest.row_count, plan.patient_time_s * is_delayed
         evaluation = EventEvaluation(file.mapping, file.layout, file.events, schema, row_count)
-        names = {domain.table for domain in list_domains(vectors)}
+        names = {domain.table for domain in list_domains(plan.program)}
         tables = [table for name, table in file.tables.items() if name in names]
         with self._cache.pin_tables(tables, is_delayed=patient_time_s > 0):
-            return schema, evaluation.compute_planes(
-                vectors,
+            return evaluation.compute_planes(
+                plan,
                 lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps)),
                 sample_delay_s(patient_time_s),
+                scan_blocks,
             )
 
-    def _run_program(self, file: _MappedFile, program: Program) -> Output:
+    def _run_program(
+        self, file: _MappedFile, program: Program, block_source: object = None
+    ) -> Output:
         row_count, window_offset = self.manifest.row_count, sample_window_offset()
         operands = (
             file.layout.zones_offset,
@@ -282,12 +298,16 @@ class Store:
 
         def scan_rows() -> Output:  # An alias, since this annotation is evaluated per scan.
             output = np.empty(program.output_length, np.int64)
-            if not _scan.scan_rows(KERNEL_NAME, file.mapping, *operands, output, next_block, shift):
+            if not _scan.scan_rows(
+                KERNEL_NAME, file.mapping, *operands, output, next_block, shift, block_source
+            ):
                 raise DamagedStore(
                     f"cannot scan {self.directory / self._file_name}: invalid offset"
                 )
             return output
 
+        if block_source is not None:
+            return scan_rows()
         return sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
 
     def _map_file(self, version: int | None, is_delayed: bool = False) -> _MappedFile:

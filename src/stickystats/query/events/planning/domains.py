@@ -6,9 +6,12 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 
+from stickystats.query.errors import TooCostly
+
 PATIENT_BITS = 12  # Of a patient's index in a block.
 SEGMENT_LENGTH = 8  # The most events that the store lists under one patient and code.
 _MAX_SUMMED_SCANS = 4  # For so few, finding their overlap costs more than it saves.
+_HASHED_CODES_PER_UNIT = 16
 CodeBounds = tuple[bytes, ...]  # As `Expansion.bounds`.
 
 
@@ -57,6 +60,30 @@ PATIENTS = Domain()
 Support = tuple[Domain, ...]
 
 
+class CodeCounter:
+    """Limits the time of planning, and the memory of a program, which grow with its sets."""
+
+    def __init__(self, max_count: float) -> None:
+        self._max_count = max_count
+        self._count = 0
+
+    def add_set(self, bounds: CodeBounds | None) -> None:
+        """Call it before `bounds` are sorted, merged or copied."""
+        self._add_codes(len(bounds or ()) // 2)
+
+    def add_lookup(self, bounds: CodeBounds | None) -> None:
+        """Call it before `bounds` are only hashed or compared."""
+        self._add_codes(len(bounds or ()) // 2 // _HASHED_CODES_PER_UNIT)
+
+    def _add_codes(self, count: int) -> None:
+        self._count += count
+        if self._count > self._max_count:
+            raise TooCostly(
+                f"the request's criteria use more than {self._max_count:,} codes in all, since a "
+                "set counts in each criterion; use narrower code sets, or split the request"
+            )
+
+
 def count_codes(bounds: CodeBounds | None) -> int | None:
     """Return the number of codes in a set, or None if it has a prefix."""
     if bounds is None or b"\0".join([*bounds[::2], b""]) != b"".join(bounds[1::2]):
@@ -64,7 +91,7 @@ def count_codes(bounds: CodeBounds | None) -> int | None:
     return len(bounds) // 2
 
 
-def concatenate_domains(parts: Sequence[Domain], max_events: int) -> Domain:
+def concatenate_domains(parts: Sequence[Domain], max_events: int, counter: CodeCounter) -> Domain:
     totals, level = Counter[Domain](), Counter(parts)
     while level:
         totals += level
@@ -72,6 +99,8 @@ def concatenate_domains(parts: Sequence[Domain], max_events: int) -> Domain:
         for parent, count in parents.items():
             for part in parent.parts:
                 level[part] += count
+    for domain in totals:
+        counter.add_set(domain.bounds)
     max_count = int(get_max_weight(totals)) * max_events + totals[PATIENTS]
     return Domain(max_count, parts=tuple(parts))
 

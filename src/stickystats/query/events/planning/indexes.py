@@ -1,12 +1,12 @@
 """Which columns index a table, and which of its codes a filter can match."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.expansion import Expansion
 from stickystats.query.events.nodes import Node
-from stickystats.query.events.planning.domains import CodeBounds
+from stickystats.query.events.planning.domains import CodeBounds, CodeCounter
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
 
@@ -58,7 +58,7 @@ def is_observation_test(condition: Node) -> bool:
 
 
 def split_condition(
-    condition: Node, index_names: Sequence[str | None]
+    condition: Node, index_names: Sequence[str | None], counter: CodeCounter
 ) -> tuple[dict[int, CodeBounds], list[Node]]:
     """Return the codes to scan per index, if any, and the conjuncts that remain to be tested."""
     match condition.operation, condition.operands:
@@ -67,24 +67,32 @@ def split_condition(
         ):
             return {index_names.index(name): get_code_bounds(condition)}, []
         case ops.And(), terms:
-            splits = {term: split_condition(term, index_names) for term in terms}
+            splits = {term: split_condition(term, index_names, counter) for term in terms}
             if indexed_terms := [term for term in terms if splits[term][0]]:
                 best = min(indexed_terms, key=lambda term: sorted(splits[term][0]))
                 return splits[best][0], splits[best][1] + [
                     term for term in terms if term is not best
                 ]
         case ops.Or(), terms:
-            results = [split_condition(term, index_names) for term in terms]
+            results = [split_condition(term, index_names, counter) for term in terms]
             if all(sets for sets, _ in results):
                 merged = {
-                    number: _merge_bounds({sets[number] for sets, _ in results if number in sets})
+                    number: _merge_bounds(
+                        [sets[number] for sets, _ in results if number in sets], counter
+                    )
                     for number in sorted({number for sets, _ in results for number in sets})
                 }
                 return merged, [condition] if any(remaining for _, remaining in results) else []
     return {}, [condition]
 
 
-def _merge_bounds(sets: Iterable[CodeBounds]) -> CodeBounds:
+def _merge_bounds(operands: list[CodeBounds], counter: CodeCounter) -> CodeBounds:
+    for bounds in operands:
+        counter.add_lookup(bounds)
+    if len(sets := set(operands)) == 1:
+        return operands[0]
+    for bounds in sets:
+        counter.add_set(bounds)
     merged: list[bytes] = []
     pairs = [pair for bounds in sets for pair in zip(bounds[::2], bounds[1::2], strict=True)]
     for low, high in sorted(pairs):

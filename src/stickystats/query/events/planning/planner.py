@@ -1,11 +1,12 @@
 """Translates each node of a form into vectors."""
 
+import math
 from collections.abc import Mapping
 from functools import partial, reduce
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node, list_nodes
-from stickystats.query.events.planning.domains import PATIENTS, Support
+from stickystats.query.events.planning.domains import PATIENTS, CodeCounter, Support
 from stickystats.query.events.planning.indexes import (
     OBSERVED_COLUMN,
     get_code_bounds,
@@ -33,9 +34,14 @@ from stickystats.query.schema.model import Column, Schema
 _MAX_LAZY_DEPTH = 24  # Deeper nodes are planned in order, which limits the recursion.
 
 
-def plan_program(outputs: Mapping[str, Node], schema: Schema) -> list[Vector]:
-    """Return the vectors that compute and write `outputs`, in an order of evaluation."""
-    planner = _Planner(schema, list_nodes(outputs.values()))
+def plan_program(
+    outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
+) -> list[Vector]:
+    """Return the vectors that compute and write `outputs`, in an order of evaluation.
+
+    Raises TooCostly once a CodeCounter exceeds `max_code_count`.
+    """
+    planner = _Planner(schema, list_nodes(outputs.values()), CodeCounter(max_code_count))
     needed = {planner.write_output(name, node) for name, node in outputs.items()}
     vectors, sorted_keys = planner.builder.vectors.values(), dict[Vector, Vector]()
     for vector in reversed(vectors):
@@ -62,8 +68,8 @@ def plan_program(outputs: Mapping[str, Node], schema: Schema) -> list[Vector]:
 class _Planner:
     """A method's `scope` has the current events, and its result has one element for each."""
 
-    def __init__(self, schema: Schema, nodes: list[Node]) -> None:
-        self.builder = builder = VectorBuilder(schema.max_events)
+    def __init__(self, schema: Schema, nodes: list[Node], code_counter: CodeCounter) -> None:
+        self.builder = builder = VectorBuilder(schema.max_events, code_counter)
         self._schema = schema
         self._values: dict[tuple[Node, object], Vector] = {}
         self._relations: dict[tuple[Node, Support], Relation] = {}
@@ -133,7 +139,8 @@ class _Planner:
         table = self._schema.find_table(table_name)
         assert table is not None
         index_names = list_index_columns(self._schema, table)
-        sets, terms = split_condition(condition, index_names) if condition else ({}, [])
+        counter = self.builder.code_counter
+        sets, terms = split_condition(condition, index_names, counter) if condition else ({}, [])
         return self._filter_events(self._scanner.scan_table(table, sets, support), terms)
 
     def _find_support(self, node: Node) -> Support:

@@ -92,6 +92,7 @@ class Scanner:
         self, table: EventTable, index_number: int, bounds: CodeBounds | None, support: Support
     ) -> Relation:
         key = (table.name, index_number, bounds)
+        self._builder.code_counter.add_lookup(bounds)
         for scan in support:
             if (scan.table, scan.index_number, scan.bounds) == key and (
                 len(support) == 1 or not scan.support
@@ -99,6 +100,7 @@ class Scanner:
                 support = scan.support
         if (events := self._scans.get((*key, support))) is None:
             index_name = list_index_columns(self._schema, table)[0]
+            self._builder.code_counter.add_set(bounds)
             code_count = count_codes(bounds) if index_name else 1
             domain = Domain(self._schema.max_events, *key, code_count, support)
             events = self._scans[*key, support] = self._build_scan(table, domain, index_name)

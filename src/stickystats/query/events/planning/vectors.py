@@ -12,6 +12,7 @@ from stickystats.query.events.operations import MAX_UNITS
 from stickystats.query.events.planning.domains import (
     PATIENTS,
     CodeBounds,
+    CodeCounter,
     Domain,
     concatenate_domains,
 )
@@ -124,12 +125,14 @@ class LazyColumns(dict[str, Vector]):
 class VectorBuilder:
     """Creates each distinct vector once. `vectors` has them in an order of evaluation."""
 
-    def __init__(self, max_events: int) -> None:
+    def __init__(self, max_events: int, code_counter: CodeCounter) -> None:
+        self.code_counter = code_counter
         self._max_events = max_events
         self.vectors: dict[tuple[object, ...], Vector] = {}
         # Cheaper equivalents of `gather_values`, by its operands.
         self.gathered_vectors: dict[tuple[Vector, Vector], Vector] = {}
         self._concatenations: dict[tuple[Domain, ...], Domain] = {}
+        self._tested_sets = set[CodeBounds]()
 
     def add_vector(
         self,
@@ -143,6 +146,8 @@ class VectorBuilder:
     ) -> Vector:
         """`domain` defaults to that of the first operand."""
         domain = domain or operands[0].domain
+        if reference and reference.bounds:
+            self._count_set(reference.bounds)
         key = (kernel, domain, operands, parameters, reference, *extent)
         if (vector := self.vectors.get(key)) is None:
             vector = self.vectors[key] = Vector(*key, domain is PATIENTS)
@@ -160,10 +165,18 @@ class VectorBuilder:
             "fill_sequence", INDEXES, parameters=(0, 1), domain=domain, is_ascending=True
         )
 
+    def _count_set(self, bounds: CodeBounds) -> None:
+        """A store searches its dictionary once for each distinct set."""
+        self.code_counter.add_lookup(bounds)
+        if bounds not in self._tested_sets:
+            self.code_counter.add_set(bounds)
+            self._tested_sets.add(bounds)
+
     def concatenate_vectors(self, parts: Sequence[Vector]) -> Vector:
         domains = tuple([part.domain for part in parts])
         if (domain := self._concatenations.get(domains)) is None:
-            domain = self._concatenations[domains] = concatenate_domains(domains, self._max_events)
+            domain = concatenate_domains(domains, self._max_events, self.code_counter)
+            self._concatenations[domains] = domain
         if len({part.constant for part in parts}) == 1 and parts[0].constant is not None:
             return self.fill_constant(domain, parts[0].constant)
         return self.add_vector("concatenate_vectors", merge_extents(parts), *parts, domain=domain)

@@ -199,19 +199,44 @@ static bool run_batch(Machine *machine, size_t first_patient, size_t stop_patien
     return run_vectors(machine, segment_bytes, size_bytes);
 }
 
-bool run_blocks(Machine *machine) {
+static bool start_blocks(void *state) {
+    Machine *machine = state;
     /* The limit grows with the largest patient, who then causes less than one more batch on
      * average. No size here depends on the store's events, and the arena never grows later. */
     size_t patient_bytes = measure_largest_patient(machine), limit = machine->max_batch_bytes;
+    size_t max_run_count = limit; /* It is random, so no single run can cause another listing. */
     limit += MIN(patient_bytes, MAX_SCALING_BYTES) * limit / BATCH_BYTES_PER_PATIENT;
     machine->max_batch_bytes = patient_bytes + limit;
     if (!reserve_arena(machine, machine->max_batch_bytes)) return false;
     start_padding(machine);
-    if (!bind_codes(machine)) return false;
-    FOR_EACH(block, machine->block_count) {
+    return bind_codes(machine, max_run_count);
+}
+
+static bool run_block_range(Machine *machine, size_t first_block, size_t stop_block) {
+    for (size_t block = first_block; block < MIN(stop_block, machine->block_count); block++) {
+        if (block % machine->listed_block_count == 0 && !list_runs(machine, block)) return false;
         machine->context.block = block;
         if (!run_batch(machine, 0, BLOCK_PATIENTS)) return false;
     }
+    return true;
+}
+
+bool run_blocks(Machine *machine) {
+    if (!start_blocks(machine) || !run_block_range(machine, 0, machine->block_count)) return false;
     finish_padding(machine);
     return true;
+}
+
+/* A block of store/scan has BLOCK_CHUNKS blocks of events. */
+static bool fill_block(void *state, size_t block_index) {
+    Machine *machine = state;
+    for (Step *step = machine->steps; step < machine->steps + machine->step_count; step++)
+        if (step->is_streamed) memset(step->buffer, 0, step->buffer_size_bytes);
+    return run_block_range(machine, block_index * BLOCK_CHUNKS, (block_index + 1) * BLOCK_CHUNKS);
+}
+
+static void finish_blocks(void *state) { finish_padding(state); }
+
+BlockSource create_block_source(Machine *machine) {
+    return (BlockSource){machine, start_blocks, fill_block, finish_blocks};
 }

@@ -65,7 +65,7 @@ typedef struct {
     const uint64_t *code_starts; /* [code_count + 2]: the first run of each ordinal. */
     const Run *runs;
     size_t run_count;
-    uint32_t *block_starts; /* [block + 1]: indexes into `run_indexes`. */
+    uint32_t *block_starts; /* [block + 1]: indexes into `run_indexes`, for the listed blocks. */
     uint32_t *run_indexes;  /* Its allocation also holds batch_runs and previous_runs. */
     const uint64_t *column_offsets; /* [block][column]. The first columns have the segments. */
     size_t index_number, column_count;
@@ -110,6 +110,7 @@ struct Step {
     int64_t parameters[MAX_PARAMETERS];
     void *buffer;
     size_t buffer_size_bytes;
+    bool is_streamed; /* Whether `buffer` is an output that has only BLOCK_CHUNKS blocks. */
     int64_t carry; /* A kernel's state between tiles. */
     size_t domain, stage, slot;
 };
@@ -163,6 +164,7 @@ typedef struct {
     const KernelSet *kernel_set;
     Context context;
     size_t value_bytes, block_count, max_batch_bytes;
+    size_t listed_block_count; /* The blocks whose runs are in `run_indexes` at a time. */
     size_t max_segment_count; /* Of one patient, in all scans together. */
     size_t domain_count, step_count, constant_count, stage_count, slot_count;
     size_t code_count, search_count;
@@ -188,10 +190,14 @@ void schedule_steps(Machine *machine, size_t *last_positions);
 
 /* Processes all blocks, at a random time within the padding. Needs no GIL. */
 bool run_blocks(Machine *machine);
+/* Does the same in steps, for a scan of the outputs. */
+BlockSource create_block_source(Machine *machine);
 void start_padding(Machine *machine);
 void finish_padding(Machine *machine);
-/* Runs the searches, and selects each scan's runs. Call release_runs in either case. */
-bool bind_codes(Machine *machine);
+/* Runs the searches, and sets listed_block_count so that about `max_run_count` runs are listed. */
+bool bind_codes(Machine *machine, size_t max_run_count);
+/* Lists each scan's runs from `first_block`. Call release_runs in either case. */
+bool list_runs(Machine *machine, size_t first_block);
 void release_runs(Machine *machine);
 
 /* A batch resets the arena, lists its segments there, sets the domains' lengths, measures the

@@ -14,6 +14,7 @@ typedef struct {
 
 typedef struct {
     Machine machine;
+    bool is_streamed;
     void **allocations; /* A linked list. */
     jmp_buf on_error;
 } Parser;
@@ -162,6 +163,7 @@ static Step parse_step(Parser *parser, PyObject *fields, size_t step_index) {
         step.buffer_size_bytes = search->lookup.key_count * machine->value_bytes;
     } else if (buffer != Py_None) {
         step.buffer = parse_buffer(parser, buffer, flags, &step.buffer_size_bytes);
+        step.is_streamed = parser->is_streamed && flags == PyBUF_WRITABLE;
     }
     machine->domains[domain].scan.reads_codes |= !strcmp(name, "read_codes");
     return step;
@@ -221,10 +223,22 @@ static PyObject *create_arena(PyObject *module, PyObject *unused) {
     return capsule;
 }
 
-static void run_machine(Machine *machine, Arena *arena) {
+/* Its exception, if any, stays set. */
+static void call_scanner(Machine *machine, PyObject *scan_blocks) {
+    BlockSource source = create_block_source(machine);
+    PyObject *capsule = PyCapsule_New(&source, BLOCK_SOURCE_NAME, NULL);
+    if (!capsule) return;
+    PyObject *result = PyObject_CallOneArg(scan_blocks, capsule);
+    Py_XDECREF(result);
+    PyCapsule_SetName(capsule, NULL); /* No scan accepts it once `source` is invalid. */
+    Py_DECREF(capsule);
+}
+
+static void run_machine(Machine *machine, Arena *arena, PyObject *scan_blocks) {
     machine->arena = *arena, *arena = (Arena){0};
+    if (scan_blocks != Py_None) call_scanner(machine, scan_blocks);
     PyThreadState *thread_state = PyEval_SaveThread();
-    bool is_complete = run_blocks(machine);
+    bool is_complete = scan_blocks != Py_None || run_blocks(machine);
     release_runs(machine);
     PyEval_RestoreThread(thread_state);
     *arena = machine->arena;
@@ -239,13 +253,14 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
     double padding_time_s;
     unsigned long long seed;
     unsigned value_bytes, block_count, max_segment_count, max_batch_bytes;
-    PyObject *capsule, *dictionary, *domains, *steps;
-    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dK", &capsule, &instruction_set, &value_bytes,
+    PyObject *capsule, *dictionary, *domains, *steps, *scan_blocks = Py_None;
+    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dK|O", &capsule, &instruction_set, &value_bytes,
                           &mapping, &block_count, &PyList_Type, &domains, &PyList_Type, &steps,
                           &max_segment_count, &max_batch_bytes, &dictionary, &padding_bytes,
-                          &padding_time_s, &seed))
+                          &padding_time_s, &seed, &scan_blocks))
         return NULL;
     Parser parser = {
+        .is_streamed = scan_blocks != Py_None,
         .machine = {.context = {.mapping = mapping.buf, .mapping_size_bytes = (size_t)mapping.len},
                     .value_bytes = value_bytes,
                     .block_count = block_count,
@@ -258,7 +273,7 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
         PyErr_Format(PyExc_ValueError, "padding_bytes has %zd bytes, expected %zu",
                      padding_bytes.len, PADDING_BYTES);
     else if (arena && parse_program(&parser, dictionary, domains, steps))
-        run_machine(&parser.machine, arena);
+        run_machine(&parser.machine, arena, scan_blocks);
     for (void **allocation; (allocation = parser.allocations); free(allocation))
         parser.allocations = *allocation;
     PyBuffer_Release(&mapping);

@@ -11,10 +11,11 @@ INLINE Lanes decode_ordinals(Lanes ordinals, Value minimum, Value null_ordinal) 
 /* Returns the tile's first word of the lowest plane, or NULL. The first parameter counts planes. */
 INLINE uint32_t *locate_planes(const Step *step, const Context *context) {
     size_t plane_count = (size_t)step->parameters[0];
+    size_t block = step->is_streamed ? context->block % BLOCK_CHUNKS : context->block;
     if (step->domain != 0 || plane_count - 1 >= VALUE_BITS ||
-        (context->block + 1) * plane_count * CHUNK_BYTES > step->buffer_size_bytes)
+        (block + 1) * plane_count * CHUNK_BYTES > step->buffer_size_bytes)
         return NULL;
-    return (uint32_t *)step->buffer + context->block * plane_count * PLANE_WORDS +
+    return (uint32_t *)step->buffer + block * plane_count * PLANE_WORDS +
            context->offset / WORD_BITS;
 }
 

@@ -61,6 +61,8 @@ static bool run_stripe(const Program *program, size_t first_block, size_t block_
             return false;
     }
     for (; block.index < first_block + block.stripe_length; block.index++) {
+        const BlockSource *source = program->source;
+        if (source && !source->fill_block(source->state, block.index)) return false;
         /* Only the last two chunks can have padding. */
         if (block.index == first_block || block.index + 2 >= block_count) select_all_rows(&block);
         queue_next_block(&block);

@@ -17,7 +17,11 @@ static bool run_program(const Program *program, const Kernel *kernel) {
         if (instruction->opcode == SELECT_CODES && !find_keys(program, instruction->lookup))
             return false;
     }
-    return kernel->run_blocks(program);
+    const BlockSource *source = program->source;
+    if (source && !source->start_blocks(source->state)) return false;
+    if (!kernel->run_blocks(program)) return false;
+    if (source) source->finish_blocks(source->state);
+    return true;
 }
 
 static const Kernel *find_kernel(const char *name) {
@@ -34,10 +38,10 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     Py_ssize_t zones_offset, chunk_count, scanned_chunk_count, register_count;
     short window_offset;
     unsigned long long shift;
-    PyObject *instructions, *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "sy*nnnhnOw*w*K", &kernel_name, &mapping, &zones_offset,
+    PyObject *instructions, *capsule = Py_None, *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "sy*nnnhnOw*w*K|O", &kernel_name, &mapping, &zones_offset,
                           &chunk_count, &scanned_chunk_count, &window_offset, &register_count,
-                          &instructions, &output, &next_block, &shift))
+                          &instructions, &output, &next_block, &shift, &capsule))
         return NULL;
     Parser parser = {.program = {.mapping = mapping.buf,
                                  .mapping_size_bytes = (size_t)mapping.len,
@@ -54,6 +58,9 @@ static PyObject *scan_rows(PyObject *module, PyObject *arguments) {
     if (next_block.len == 8 && (uintptr_t)next_block.buf % 8 == 0)
         kernel = find_kernel(kernel_name);
     else PyErr_SetString(PyExc_ValueError, "next_block must be one aligned 64-bit integer");
+    if (capsule != Py_None &&
+        !(parser.program.source = PyCapsule_GetPointer(capsule, BLOCK_SOURCE_NAME)))
+        kernel = NULL;
     if (kernel && parse_program(&parser, instructions)) {
         PyThreadState *thread_state = PyEval_SaveThread();
         /* Otherwise a row that is alone in its page of the output would add a page fault. */

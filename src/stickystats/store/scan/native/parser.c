@@ -67,7 +67,8 @@ static Register *get_register(Parser *parser, PyObject *sequence, size_t index) 
 }
 
 /* The first two `fields` are a location and a plane count. A location is an offset in the mapping,
- * (axis_index,) for the planes of a cases axis, or a buffer that the caller keeps open. */
+ * (axis_index,) for the planes of a cases axis, or a buffer that the caller keeps open. With a
+ * BlockSource, a buffer has one block. */
 static Axis parse_planes(Parser *parser, PyObject *fields) {
     PyObject *location = get_item(parser, fields, 0);
     if (PyTuple_Check(location)) {
@@ -83,6 +84,7 @@ static Axis parse_planes(Parser *parser, PyObject *fields) {
         axis.planes = parse_array(parser, fields, 0, size_bytes);
         return axis;
     }
+    if (parser->program.source) size_bytes = axis.block_stride * CHUNK_BYTES, axis.block_stride = 0;
     Py_buffer buffer;
     REQUIRE(PyObject_GetBuffer(location, &buffer, PyBUF_WRITABLE) == 0);
     axis.planes = buffer.buf;

@@ -83,7 +83,7 @@ typedef struct {
 /* A column of bit planes, and a step function from its ordinals to cells. */
 typedef struct {
     const Chunk *planes; /* [chunk][plane] */
-    size_t block_stride; /* In chunks. It is 0 for the case planes, which every block reuses. */
+    size_t block_stride; /* In chunks. It is 0 for planes that every block reuses. */
     size_t plane_count;
     unsigned key_mask;  /* The bits of the sort key that are this column's high bits. */
     size_t sort_column; /* Its index in a Zone. */
@@ -193,9 +193,20 @@ typedef struct {
     };
 } Instruction;
 
+/* Computes the derived columns during a scan, so that their planes have one block each. Its
+ * functions need no GIL, and return false on failure. */
+typedef struct {
+    void *state;
+    bool (*start_blocks)(void *state);
+    bool (*fill_block)(void *state, size_t block_index); /* In ascending order, from 0. */
+    void (*finish_blocks)(void *state);
+} BlockSource;
+#define BLOCK_SOURCE_NAME "stickystats.store.scan.block_source"
+
 typedef struct {
     const uint8_t *mapping;
     size_t mapping_size_bytes;
+    const BlockSource *source; /* Or NULL. */
     const Zone *zones; /* Per chunk. */
     int16_t window_offset;
     uint64_t shift; /* Random bits, which hide the alignment of code ids. */
