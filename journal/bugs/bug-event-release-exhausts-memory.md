@@ -26,3 +26,10 @@ list of all runs by block is still 4 bytes per run of the table.
 imitate it. Its effect on the timing benchmarks was not measured. Each scan still keeps 44 bytes per code of a block.
 
 **Tests.** `tests/store/events/test_memory.py`, `tests/query/events/test_costs.py`
+
+## Waiting plans
+
+The same mistake was in the site's queue, found by reading the code: each waiting request kept its plan, with over 100
+bytes per code, so 100 requests of 1 KB and 2 million codes would hold 20 GB. A plan of over 50,000 codes now needs one of
+4 slots, and an analyst gets one at a time. A request that has to wait drops its plan and plans again. So one analyst's
+requests with such sets run one after another. **Test.** `tests/site/test_large_event_plans.py`

@@ -9,6 +9,7 @@ from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,6 +38,9 @@ EVENT_LANE_BOUNDS_S = (2.0, 16.0)
 EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
 PLANNING_WORKER_COUNT = 2
 MAX_LIGHT_PLANNING_BYTES = 64 << 10
+# A larger plan takes 5 to 500 MB. It needs a slot while it waits or runs, and an analyst gets one.
+MAX_SMALL_PLAN_CODES = 50_000
+LARGE_PLAN_SLOT_COUNT = 4
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +50,7 @@ class _Task(NamedTuple):
     key: StoreKey
     is_after_repair: bool
     plan: EventPlan | None = None
+    completed: asyncio.Event | None = None
 
 
 _get_target = attrgetter("key", "job.schema")
@@ -99,6 +104,8 @@ class DrawWorkers:
         self._noise_key = noise_key
         self.draw_count = 0
         self._planning_pool = AnalystPool(PLANNING_WORKER_COUNT)
+        self._large_plan_slots = asyncio.Semaphore(LARGE_PLAN_SLOT_COUNT)
+        self._large_plan_locks = WeakValueDictionary[str, asyncio.Lock]()
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
             [Lane(LIGHT_SLOT_COUNT, MAX_LIGHT_BATCH_SIZE, is_heavy=False), Lane(HEAVY_SLOT_COUNT)],
             self._run_batch,
@@ -130,23 +137,44 @@ class DrawWorkers:
         self._event_scheduler.close()
 
     async def _submit_event_task(self, task: _Task) -> None:
+        """A task that waits for a slot for large plans keeps no plan, and creates it again."""
+        if (plan := await self._create_plan(task)) is None:
+            return
+        if plan.count_codes() <= MAX_SMALL_PLAN_CODES:
+            return self._queue_event_task(task, plan)
+        lock = self._large_plan_locks.setdefault(task.job.entry.analyst, asyncio.Lock())
+        if lock.locked() or self._large_plan_slots.locked():
+            plan = None
+        async with lock, self._large_plan_slots:
+            if plan := plan or await self._create_plan(task):
+                completed = asyncio.Event()
+                self._queue_event_task(task._replace(completed=completed), plan)
+                await completed.wait()
+
+    async def _create_plan(self, task: _Task) -> EventPlan | None:
+        """Without a plan, this completes `task`."""
         job, analyst = task.job, task.job.entry.analyst
         bind = job.create_binder(self._stores.vocabularies.get_vocabulary)
         create_plan = partial(_plan_events, bind, self._stores.get_path(task.key))
         is_large = (
             sum([len(draw.definition) for draw in job.entry.draws]) > MAX_LIGHT_PLANNING_BYTES
         )
+        result: EventPlan | DrawValues | Exception = "retry"
         async with self._planning_pool.get_lock(analyst, is_large):
-            if self._is_task_obsolete(task):
-                return self._complete_task(task, "retry")
-            try:
-                result = await self._planning_pool.run_job(create_plan, is_large)
-            except Exception as error:
-                return self._complete_task(task, error)
-        if not isinstance(result, EventPlan):
-            return self._complete_task(task, result)
-        lane_index = bisect_left(EVENT_LANE_BOUNDS_S, result.patient_time_s * MAX_DELAY_RATIO)
-        self._event_scheduler.submit_task(task._replace(plan=result), analyst, lane_index)
+            if not self._is_task_obsolete(task):
+                try:
+                    result = await self._planning_pool.run_job(create_plan, is_large)
+                except Exception as error:
+                    result = error
+        if isinstance(result, EventPlan):
+            return result
+        self._complete_task(task, result)
+        return None
+
+    def _queue_event_task(self, task: _Task, plan: EventPlan) -> None:
+        lane_index = bisect_left(EVENT_LANE_BOUNDS_S, plan.patient_time_s * MAX_DELAY_RATIO)
+        analyst = task.job.entry.analyst
+        self._event_scheduler.submit_task(task._replace(plan=plan), analyst, lane_index)
         self._drop_obsolete_event_tasks()
 
     def _is_task_obsolete(self, task: _Task) -> bool:
@@ -167,6 +195,8 @@ class DrawWorkers:
         self._drop_obsolete_event_tasks()
 
     def _complete_task(self, task: _Task, result: DrawValues | Exception) -> None:
+        if task.completed:
+            task.completed.set()
         is_store_unavailable = isinstance(result, StoreUnavailable)
         if isinstance(result, MigrationPending):
             self._store_sync.request_successor(task.key)
@@ -231,7 +261,7 @@ class DrawWorkers:
         return [results.get(task.job, "retry") for task in tasks]
 
     def _draw_event_values(self, tasks: list[_Task]) -> list[DrawValues]:
-        ((job, key, _, plan),) = tasks
+        ((job, key, _, plan, _),) = tasks
         assert plan is not None
         if not self._replica.is_job_needed(job):
             return ["retry"]

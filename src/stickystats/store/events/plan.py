@@ -23,6 +23,12 @@ class EventPlan(NamedTuple):
     patient_time_s: float  # The most CPU time that one patient adds to `program`.
     patient_segment_count: int  # Computing it sorts all code sets.
 
+    def count_codes(self) -> int:
+        """Each code of each distinct set takes over 100 bytes."""
+        sets = [domain.bounds or () for domain in list_domains(self.program)]
+        sets += [vector.reference.bounds for vector in self.program if vector.reference]
+        return sum({id(bounds): len(bounds) // 2 for bounds in sets}.values())
+
 
 def plan_release(release: BoundRelease, store_schema: Schema) -> EventPlan:
     program = plan_program(release.nodes, store_schema)

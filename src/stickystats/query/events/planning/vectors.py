@@ -89,16 +89,17 @@ MINIMUM_OR_NULL, MAXIMUM_OR_NULL = Extreme(0, -1), Extreme(-1, 0)
 def list_domains(program: list[Vector]) -> list[Domain]:
     """Return PATIENTS, and then each other domain after those that it refers to."""
     domains = {PATIENTS: None}
-
-    def visit_domain(domain: Domain) -> None:
-        if domain not in domains:
-            for other in domain.parts or domain.support:
-                visit_domain(other)
-            domains[domain] = None
-
     for vector in program:
-        visit_domain(vector.domain)
+        _add_domain(vector.domain, domains)
     return list(domains)
+
+
+def _add_domain(domain: Domain, domains: dict[Domain, None]) -> None:
+    """A recursive closure would be a reference cycle, which keeps the code sets in memory."""
+    if domain not in domains:
+        for other in domain.parts or domain.support:
+            _add_domain(other, domains)
+        domains[domain] = None
 
 
 def merge_extents(vectors: Iterable[Vector]) -> Extent:
