@@ -195,7 +195,7 @@ PLANTED_BUGS = {
         "replacements", "P4", Registry, "create_transitional_rosters", lambda *arguments: {}
     ),
     "dropped_site_not_settled": PlantedBug(
-        "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments: None
+        "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments, **options: None
     ),
     "undecided_attempt_charged": PlantedBug(
         "dropped_doubts", "P4", CoordinatorState, "may_have_sent_commit", lambda *arguments: True
