@@ -1,6 +1,8 @@
 """The event stores and vocabulary files of version 0.7.0."""
 
+import errno
 import json
+import re
 import shutil
 import tarfile
 from collections import Counter
@@ -14,6 +16,8 @@ from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server.storage.stores import StoreDirectory
 from stickystats.store.build import event_layout_1, migration
 from stickystats.store.build.migration import MIGRATED_ROWS_NAME, migrate_store
+from stickystats.store.build.output import StoreOutput
+from stickystats.store.events.run_file import RunFile
 from stickystats.store.layout import ROWS_NAME, Layout, read_layout
 from stickystats.store.manifest import MANIFEST_NAME, MigrationPending, encode_manifest
 from stickystats.store.scan.snapshot import open_store
@@ -77,6 +81,41 @@ def test_damaged_temporary_file_keeps_the_old_store(directory, monkeypatch):
         patch.setattr(event_layout_1, "_reorder_events", damage_records)
         migrate_store(directory / "store")
     assert list(verify_store(directory / "store").files) == [ROWS_NAME]
+
+
+def test_stated_free_space_suffices(directory, monkeypatch):
+    store_directory, sizes_bytes = directory / "store", []
+    create_array, append_block = StoreOutput.create_mapped_array, RunFile.append_block
+
+    def record_array(output, length, dtype):
+        sizes_bytes.append(length * np.dtype(dtype).itemsize)
+        return create_array(output, length, dtype)
+
+    def record_runs(run_file, runs):
+        run_sizes_bytes[run_file] += runs.nbytes
+        append_block(run_file, runs)
+
+    def raise_no_space(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    def get_stated_mib(reserved_bytes):
+        with monkeypatch.context() as patch, pytest.raises(MigrationPending) as error:
+            patch.setattr(migration, "extend_file", raise_no_space)
+            patch.setattr(migration, "get_reserved_bytes", lambda _: reserved_bytes)
+            migrate_store(copy_directory)
+        return int(re.search(r"needs (\d+) MiB", str(error.value))[1])
+
+    copy_directory, run_sizes_bytes = (
+        shutil.copytree(store_directory, directory / "copy"),
+        Counter(),
+    )
+    file_bytes = int(migration._SIZE_RATIO * (store_directory / ROWS_NAME).stat().st_size)
+    monkeypatch.setattr(StoreOutput, "create_mapped_array", record_array)
+    monkeypatch.setattr(RunFile, "append_block", record_runs)
+    migrate_store(store_directory)
+    used_bytes = file_bytes + sum(sizes_bytes) + max(run_sizes_bytes.values())
+    # With this reserve the need is exactly 1 GiB, so rounding up hides no omission.
+    assert get_stated_mib((1 << 30) - used_bytes) == 1025
 
 
 def test_replica_installs_a_store_from_an_earlier_version(directory):

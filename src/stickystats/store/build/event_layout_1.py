@@ -6,6 +6,7 @@ other column, is an array of bit-packed ordinals.
 """
 
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -18,9 +19,15 @@ from stickystats.store.build.comparison import mix_bits
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.build.output import Array, StoreOutput, read_array
 from stickystats.store.encoding import get_ordinal_dtype
-from stickystats.store.events.layout import EventsLayout, list_packed_columns
+from stickystats.store.events.layout import (
+    RUN_DTYPE,
+    EventsLayout,
+    count_blocks,
+    list_packed_columns,
+)
 from stickystats.store.events.writer import write_events
 from stickystats.store.layout import Content, read_layout, read_vocabulary
+from stickystats.store.manifest import Manifest
 from stickystats.store.options import LoadOptions, ignore_progress
 
 _PATIENT_BITS = 12
@@ -50,13 +57,33 @@ def rewrite_events(
     content: Content, schema: Schema, positions: Array, output: StoreOutput
 ) -> EventsLayout:
     """Write the events of the data file `content`. Its row i has moved to `positions[i]`."""
-    layout = read_layout(content, _Layout).events
-    codes = read_vocabulary(content, layout.text_offsets_offset, layout.code_count)
     tables = {
-        name: _reorder_events(_OldTable(content, schema, name, table, codes), positions, output)
-        for name, table in layout.tables.items()
+        table.declaration.name: _reorder_events(table, positions, output)
+        for table in _read_old_tables(content, schema)
     }
     return write_events(schema, tables, len(positions), output, _OPTIONS, ignore_progress)
+
+
+def compute_temporary_bytes(content: Content, manifest: Manifest) -> int:
+    """Return an upper bound of the disk space of the temporary files of `rewrite_events`.
+
+    The records of all tables exist at once, beside the run files of one table.
+    """
+    record_bytes = max_run_count = 0
+    for table in _read_old_tables(content, manifest.schema):
+        record_bytes += (table.event_count + 1) * table.record_dtype.itemsize
+        run_count = min(
+            table.event_count, count_blocks(manifest.row_count) * (len(table.codes) + 1)
+        )
+        index_count = len(list_index_columns(manifest.schema, table.declaration))
+        max_run_count = max(max_run_count, index_count * run_count)
+    return record_bytes + max_run_count * RUN_DTYPE.itemsize
+
+
+def _read_old_tables(content: Content, schema: Schema) -> Iterator["_OldTable"]:
+    layout = read_layout(content, _Layout).events
+    codes = read_vocabulary(content, layout.text_offsets_offset, layout.code_count)
+    return (_OldTable(content, schema, name, it, codes) for name, it in layout.tables.items())
 
 
 class _OldTable:
@@ -77,6 +104,14 @@ class _OldTable:
         self._runs = read_array(content, layout.runs_offset, _RUN_DTYPE, 0, layout.run_count)
         self._run_order = np.argsort(self._runs["block"], kind="stable")
         self._run_blocks = self._runs["block"][self._run_order]
+        self.event_count = int((self._runs["stop"] - self._runs["start"]).sum(dtype=np.int64))
+        code_dtype = np.min_scalar_type(len(codes))
+        self.record_dtype = np.dtype(
+            [
+                (it.name, code_dtype if it.type == "code" else get_ordinal_dtype(it))
+                for it in self.declaration.columns
+            ]
+        )
 
     def read_patients(self, block_index: int) -> Array:
         """Return the index in the block of each event's patient."""
@@ -150,11 +185,7 @@ class _ReorderedTable:
 
 
 def _reorder_events(table: _OldTable, positions: Array, output: StoreOutput) -> _ReorderedTable:
-    columns = table.declaration.columns
-    code_dtype = np.min_scalar_type(len(table.codes))
-    dtype = np.dtype(
-        [(it.name, code_dtype if it.type == "code" else get_ordinal_dtype(it)) for it in columns]
-    )
+    columns, dtype = table.declaration.columns, table.record_dtype
     blocks = [
         positions[start : start + _BLOCK_PATIENTS]
         for start in range(0, len(positions), _BLOCK_PATIENTS)

@@ -7,6 +7,7 @@ import os
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.store.build.comparison import check_equal_rows
-from stickystats.store.build.event_layout_1 import rewrite_events
+from stickystats.store.build.event_layout_1 import compute_temporary_bytes, rewrite_events
 from stickystats.store.build.format_2 import Format2Table
 from stickystats.store.build.format_3 import Format3Table
 from stickystats.store.build.format_4 import Format4Table
@@ -85,7 +86,8 @@ def migrate_store(directory: Path, min_size_bytes: int = 0) -> None:
     try:
         migration.migrate_files()
     except OSError as error:
-        size_mib = (migration.size_bytes + get_reserved_bytes(directory) >> 20) + 1
+        needed_bytes = migration.size_bytes + migration.temporary_bytes
+        size_mib = (needed_bytes + get_reserved_bytes(directory) >> 20) + 1
         raise MigrationPending(
             f"the rewrite needs {size_mib} MiB free in {directory}, "
             f"and failed: {os.strerror(error.errno) if error.errno else error}",
@@ -101,11 +103,18 @@ class _Migration:
         self._rows_name = UNVERIFIED_ROWS_NAME if is_unverified else MIGRATED_ROWS_NAME
         old_size_bytes = sum(file.size_bytes for file in self._manifest.files.values())
         self.size_bytes = max(int(_SIZE_RATIO * old_size_bytes), min_size_bytes)
+        self.temporary_bytes = 0  # Beside the new file.
+
+    @cached_property
+    def _content(self) -> Content:
+        return read_verified_file(self._directory, self._manifest)
 
     def migrate_files(self) -> None:
         manifest = self._manifest
         self._remove_work_directory()
         if manifest.needs_migration:
+            if manifest.schema.tables:  # First, since any write can fail for lack of space.
+                self.temporary_bytes = compute_temporary_bytes(self._content, manifest)
             self._work_directory.mkdir(mode=0o700)
             try:
                 manifest = self._check_new_store(*self._write_new_store())
@@ -129,7 +138,7 @@ class _Migration:
         with (work_directory / self._rows_name).open("wb") as file:
             # Replicas that share a disk would otherwise all start, and all run out of space.
             extend_file(file.fileno(), work_directory, self.size_bytes)
-            content = read_verified_file(self._directory, manifest)
+            content = self._content
             table = self._read_old_table(content)
             while True:
                 output = _AllocatedOutput(file, work_directory, self.size_bytes)
