@@ -29,6 +29,22 @@ def create_files(zeros):
         SELECT + "person WHERE EXISTS (FROM visits v WHERE v.patient = mrn) GROUP BY ALL",
         f"WITH v AS (FROM visits) {SELECT} person JOIN v ON v.patient = mrn GROUP BY ALL",
         f"CREATE VIEW t AS {SELECT} person JOIN visits ON patient = mrn GROUP BY ALL; FROM t",
+        SELECT + "person WHERE site IN (SELECT site FROM visits) GROUP BY ALL",
+        SELECT + "person WHERE (1, site) IN (SELECT 1, site FROM visits) GROUP BY ALL",
+        SELECT + "person p WHERE EXISTS (FROM visits WHERE site = p.site) GROUP BY ALL",
+        SELECT + "person p JOIN (SELECT site FROM visits) v ON v.site = p.site GROUP BY ALL",
+        SELECT + "person p JOIN (SELECT site AS s FROM visits) ON s = p.site GROUP BY ALL",
+        SELECT + "person p, LATERAL (FROM visits WHERE site = p.site) GROUP BY ALL",
+        SELECT + "person JOIN (SELECT site FROM person) USING (site) JOIN visits USING (site) "
+        "GROUP BY ALL",
+        SELECT + "person JOIN (FROM visits UNION FROM visits) USING (site) GROUP BY ALL",
+        f"WITH v AS (SELECT site FROM visits) {SELECT} person JOIN v USING (site) GROUP BY ALL",
+        f"CREATE VIEW v AS FROM visits; {SELECT} person JOIN v USING (site) GROUP BY ALL",
+        f'CREATE TEMP TABLE "V"(a) AS SELECT site FROM visits; {SELECT} person JOIN v ON a = site '
+        "GROUP BY ALL",
+        "SELECT site id, 1 x FROM (SELECT site FROM person INTERSECT SELECT site FROM visits)",
+        f"CREATE TABLE t(id TEXT, x INT); INSERT INTO t {SELECT} person JOIN visits USING (site) "
+        "GROUP BY ALL; FROM t",
     ],
 )
 def test_join_of_two_formats_is_refused(tmp_path, sql):
@@ -48,6 +64,10 @@ def test_join_of_two_formats_is_refused(tmp_path, sql):
         ("WITH v(patient) AS (SELECT ltrim(site, '0') FROM visits) ", "v ON v.patient = mrn"),
         ("WITH visits AS (SELECT site[3:] AS site FROM visits) ", "visits v ON v.site = mrn"),
         ("CREATE VIEW v AS SELECT * REPLACE site[3:] AS site FROM visits;", "v USING (site)"),
+        ("", "(SELECT * RENAME site AS s, site[3:] AS site FROM visits) USING (site)"),
+        ("", "(SELECT * EXCLUDE site, site[3:] AS site FROM visits) USING (site)"),
+        ("CREATE TABLE v AS FROM visits; UPDATE v SET site = site[3:];", "v USING (site)"),
+        ("", "(VALUES ('1'), ('2')) v(s) ON s IN (SELECT site FROM person) AND s = site"),
     ],
 )
 def test_query_can_convert_the_format_itself(tmp_path, prefix, join):
