@@ -13,6 +13,9 @@ with a patient are kept until the visits are resolved, which also gives a valid 
 **Cost.** One more read of the sorted temporary files. With all changes to loading, 5 million OMOP events took 15.0, 15.6 and 16.0 s of
 CPU time from Parquet instead of 17.7, 13.7 and 14.7, and 19.7, 16.8 and 22.1 s from CSV instead of 23.9, 21.4 and 26.9, on a busy machine.
 
-**Open.** The fingerprint still differs if a visit has no concept id, or if `--invalid null` meets an invalid end.
+A visit without a concept id gave its events a null `visit_code` in 0.7.0, and now gives concept 0. The second attempt of a rebinding
+applies the old rule.
+
+**Open.** The fingerprint still differs if `--invalid null` meets an invalid end.
 
 **Test.** `test_fingerprint_equals_that_of_070` in `tests/ingest/omop/test_fields.py`, whose values 0.7.0 computed.

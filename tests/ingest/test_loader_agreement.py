@@ -163,7 +163,7 @@ FILE_DAMAGES = {
     "hidden_copy": (write_copies("{}.csv", "_old/{}.csv"), None),
     "compressed_copy": (write_copies("{}.csv", "{}.csv.gz"), "look like copies"),
     "converted_copy": (write_copies("{}.csv", "{}.parquet"), "look like copies"),
-    "marked_copy": (write_copies("{}/a.csv", "{}/Copy of a.csv"), "look like copies"),
+    "marked_copy": (write_copies("{}/a.csv", "{}/Copy of a.csv"), "like copies|same content"),
     "equal_parts": (write_copies("{}.1.csv", "{}.2.csv"), "have the same content"),
     "nested_copy": (write_copies("{}.csv", "2026-12/{}.csv"), r"2026-12/\w+\.csv"),
     "renamed_copy": (write_copies("{}.csv", "{}.old.csv"), r"\.old\.csv"),
@@ -224,3 +224,57 @@ def test_earlier_version_of_an_event_table_is_refused(tmp_path, loader, seed):
         export.write_file("{}/january.csv")
 
     check_damage(tmp_path, loader, seed, write_versions, "have mostly the same events")
+
+
+@pytest.mark.parametrize("loader", [load_events, load_omop])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("{}/part (1).csv", "{}/part (2).csv"),
+        ("{}/lis.csv", "{}/lis_old.csv"),
+        ("{0}/2019/{0}.csv", "{0}/2020/01/{0}.csv"),
+        ("{}.csv", "{}.parquet"),
+    ],
+)
+def test_files_that_are_named_like_copies_load_unless_they_overlap(tmp_path, loader, names):
+    def write_overlapping_parts(export):
+        export.write_file(names[0], export.rows[:20])
+        export.write_file(names[1], export.rows[18:])
+
+    check_damage(tmp_path / "disjoint", loader, 0, write_parts(*names), None)
+    check_damage(tmp_path / "overlap", loader, 0, write_overlapping_parts, "like copies|named like")
+
+
+@pytest.mark.parametrize("loader", [load_events, load_omop])
+def test_two_runs_of_a_sharded_export_are_refused(tmp_path, loader):
+    def write_runs(export):
+        export.rows = [[*row[:2], code, *row[3:]] for row in export.rows for code in range(1, 14)]
+        for count in (3, 4):
+            write_parts(*(f"{{}}/{index}-of-{count}.csv" for index in range(count)))(export)
+
+    check_damage(tmp_path, loader, 0, write_runs, "are also in other files")
+
+
+@pytest.mark.parametrize("loader", [load_events, load_omop])
+def test_readings_that_differ_only_in_their_time_are_no_copies(tmp_path, loader):
+    def load_shards(name, hours_by_file):
+        export = create_export(tmp_path / name, loader, 0)
+        time_field = "drug_era_start_datetime"
+        export.fields = [*export.fields, time_field]
+        for index, hours in enumerate(hours_by_file):
+            rows = [
+                [
+                    key,
+                    text if loader is load_omop else f"{text} {hour}:00",
+                    *rest,
+                    f"{text} {hour}:00",
+                ]
+                for key, text, *rest in export.rows
+                for hour in hours
+            ]
+            export.write_file(f"{{}}/{index}.csv", rows)
+        return loader(export)
+
+    assert load_shards("shards", [[10], [11]]) == load_shards("merged", [[10, 11]])
+    with pytest.raises(LoadError, match="mostly the same events"):
+        load_shards("copies", [[10, 11], [11, 10]])

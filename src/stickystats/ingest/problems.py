@@ -31,6 +31,8 @@ class Problem:
     # The rows of the first occurrence's batch that are invalid because of it. None if omitting
     # rows is no remedy, as for an ambiguous value.
     invalid_rows: npt.NDArray[np.integer] | None = field(default=None, compare=False)
+    # The first MAX_EXAMPLES values that mark a missing value, even if `value_counts` is full.
+    null_markers: list[str] = field(default_factory=list)
 
     def get_field_name(self) -> str:
         """Return the name that the column has in `source`."""
@@ -52,6 +54,8 @@ class ProblemLog(dict[tuple[str | None, str], Problem]):
             first = self.setdefault((problem.column_name, problem.kind), problem)
             if first is not problem:
                 first.count += problem.count
+                markers = dict.fromkeys(first.null_markers + problem.null_markers)
+                first.null_markers = list(markers)[:MAX_EXAMPLES]
                 for value, count in problem.value_counts.items():
                     if value in first.value_counts or len(first.value_counts) < MAX_COUNTED_VALUES:
                         first.value_counts[value] += count

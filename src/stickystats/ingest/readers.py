@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 
-from stickystats.ingest.formats.copies import check_copies
+from stickystats.ingest.formats.copies import check_identical_files
 from stickystats.ingest.formats.csv_header import HeaderHints
 from stickystats.ingest.formats.files import open_file
 from stickystats.ingest.formats.source import (
@@ -56,7 +56,7 @@ def open_inputs(
         for table, table_paths in paths_by_table.items()
     }
     for name, table_sources in event_sources.items():
-        check_copies(name, table_sources)
+        check_identical_files(name, table_sources)
     headers = [name for it in chain(*event_sources.values()) for name in it.column_names]
     with open_sources(paths, schema, options, work_directory, headers) as (sources, files):
         yield Inputs(sources, event_sources, files + [it for it in event_files if it not in files])

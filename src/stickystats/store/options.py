@@ -39,7 +39,8 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     # For a snapshot id that is bound: its fingerprint replaces the checks of keys and codes.
     is_rebinding: bool = False
     # For an id that 0.7.0 bound: it ignored procedure_end_date and a days_supply outside the
-    # schema, and gave an observation period a default end.
+    # schema, gave an observation period a default end, and a visit without a concept id a null
+    # visit_code.
     has_first_omop_ends: bool = False
 
     def __post_init__(self) -> None:

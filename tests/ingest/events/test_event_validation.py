@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.ingest.load import load_snapshot, validate_sources
+from stickystats.ingest.problems import MAX_COUNTED_VALUES
 from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadError
 from tests.support.events.exports import SCHEMA, SCHEMA_TEXT, TEXTS, write_export
@@ -76,6 +77,20 @@ def test_invalid_event_is_rejected_or_dropped(validate_export, table, line, mess
 def test_drop_does_not_suppress_other_errors(validate_export, texts, message):
     with pytest.raises(LoadError, match=message):
         validate_export(texts, invalid_events="drop")
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_null_marker_after_many_invalid_values_is_not_dropped(tmp_path, file_count):
+    lines = [f"1,2020-01-01,A1,<{index}" for index in range(MAX_COUNTED_VALUES)]
+    lines += ["1,2020-01-01,A1,NULL"] * (file_count == 1)
+    paths, options = write_export(
+        tmp_path, append_line("labs", "\n".join(lines)), invalid_events="drop", threads=1
+    )
+    if file_count == 2:
+        (path := tmp_path / "later.csv").write_text("id,start,code,value\n1,2020-01-01,A1,NULL\n")
+        options = replace(options, event_paths=(*options.event_paths, ("labs", path)))
+    with pytest.raises(LoadError, match="Pass --null 'value=NULL'"):
+        validate_sources(SCHEMA, paths, options)
 
 
 def test_key_outside_the_pattern_is_not_dropped(validate_export):

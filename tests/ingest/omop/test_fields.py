@@ -35,6 +35,11 @@ INVALID_VISITS = {
     "visit_occurrence": TEXTS["visit_occurrence"].replace("2010-01-02", "2009-01-02"),
     "drug_exposure": TEXTS["drug_exposure"] + "1,5,1910-01-01,,,0,0,,,,,2\n",
 }
+# One visit has no concept id, and one has concept 0.
+UNCODED_VISIT = {
+    "visit_occurrence": TEXTS["visit_occurrence"].replace("9202", "").replace("9201", "0"),
+    "drug_exposure": TEXTS["drug_exposure"] + "2,5,2010-01-01,,,0,0,,,,,4\n",
+}
 
 
 def write_export(directory, texts=None, **options):
@@ -62,6 +67,7 @@ def format_exposure(end="", visit_id="3", start="2010-01-01"):
         (PROVIDER, {}, "f076a65fb5548b8d5f13e1a932633b6b"),
         (INVALID_VISITS, {"invalid_events": "drop"}, "5693261173d472e1da1d8633799aa37d"),
         (LONG_PROCEDURE, {"has_first_omop_ends": True}, "99931b856bc322af7c80984cab5a85cc"),
+        (UNCODED_VISIT, {"has_first_omop_ends": True}, "fcf41e40bde953ccd810495599144962"),
     ],
 )
 def test_fingerprint_equals_that_of_070(tmp_path, texts, options, expected):
@@ -127,6 +133,23 @@ def test_default_end_needs_no_days_supply_in_the_schema(tmp_path):
     del (document := build_omop_document())["events"]["drug_exposure"]["days_supply"]
     profiles = validate_export(tmp_path, format_exposure(), document).event_profiles
     assert profiles["drug_exposure"]["end"] == (0, "2010-01-31 to 2010-01-31")
+
+
+@pytest.mark.parametrize("invalid_events", ["error", "drop"])
+def test_unstored_days_supply_matters_only_without_an_end(tmp_path, invalid_events):
+    del (document := build_omop_document())["events"]["drug_exposure"]["days_supply"]
+
+    def validate_exposure(end, *edit):
+        texts = {name: text.replace(*edit) for name, text in format_exposure(end).items()}
+        return validate_export(tmp_path, texts, document, invalid_events=invalid_events)
+
+    expected = validate_exposure("2010-01-05", "", "").fingerprint
+    assert validate_exposure("2010-01-05", ",30,", ",2.5,").fingerprint == expected
+    assert validate_exposure("2010-01-05", "days_supply", "other").fingerprint == expected
+    with pytest.raises(LoadError, match=r"'days_supply': '2\.5'"):
+        validate_exposure("", ",30,", ",2.5,")
+    with pytest.raises(LoadError, match=r"end_date': .* no column 'days_supply'"):
+        validate_exposure("", "days_supply", "other")
 
 
 def test_observation_period_can_start_at_birth_but_needs_an_end(tmp_path):

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from stickystats.ingest.events.ends import END_BEFORE_START
 from stickystats.ingest.events.reading import TableReader
 from stickystats.ingest.problems import InvalidSource, Problem, quote_token, quote_value
-from stickystats.ingest.values.nulls import is_null_marker
 from stickystats.query.schema.model import Schema
 from stickystats.store.options import LoadOptions
 
@@ -57,7 +56,7 @@ def _list_objections(schema: Schema, reader: TableReader, problem: Problem) -> I
             "that exceeds the declared range with that range's bound."
         )
     elif _can_load_as_null(schema, reader, problem):
-        for text in filter(is_null_marker, problem.value_counts):
+        for text in problem.null_markers:
             yield (
                 f"No option omits an event for {quote_value(text)}, which marks a missing value. "
                 f"Pass --null {quote_token(f'{problem.get_field_name()}={text}')}."

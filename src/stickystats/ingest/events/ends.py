@@ -13,13 +13,26 @@ from stickystats.store.encoding import get_null_ordinal
 DURATION_COLUMN = "days_supply"
 END_BEFORE_START = "is before the event's start"
 DEFAULT_OUT_OF_RANGE = "has a default end outside the declared range"
+MISSING_DURATIONS = f"is null, and the file has no column {DURATION_COLUMN!r} for a default end"
+
+
+def mark_null_ends(schema: Schema, columns: Mapping[str, Array]) -> Array:
+    return np.asarray(columns["end"] == get_null_ordinal(schema.get_column("end")))
+
+
+def find_missing_durations(needs_duration: Array) -> list[Problem]:
+    """Report the rows of a file without DURATION_COLUMN in the mask. No option omits them."""
+    if not len(rows := np.flatnonzero(needs_duration)):
+        return []
+    text = f"the value {MISSING_DURATIONS}; export that column too"
+    return [Problem("end", MISSING_DURATIONS, text, len(rows), index=int(rows[0]))]
 
 
 def fill_ends(schema: Schema, columns: dict[str, Array]) -> list[Problem]:
     """Replace each null `end` in `columns` by the start plus DURATION_COLUMN, or else one day."""
     end = schema.get_column("end")
     starts, has_start = _decode_ordinals(schema.get_column("start"), columns)
-    is_default = has_start & (columns["end"] == get_null_ordinal(end))
+    is_default = has_start & mark_null_ends(schema, columns)
     if not is_default.any():
         return []
     ordinals = starts + (1 - end.minimum)

@@ -4,7 +4,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +12,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from stickystats.ingest.events.ends import fill_ends, find_reversed_dates
+from stickystats.ingest.events.ends import (
+    DURATION_COLUMN,
+    fill_ends,
+    find_missing_durations,
+    find_reversed_dates,
+    mark_null_ends,
+)
 from stickystats.ingest.events.partitions import (
     POSITION_FIELD,
     PartitionFiles,
@@ -21,13 +27,17 @@ from stickystats.ingest.events.partitions import (
 )
 from stickystats.ingest.events.patients import NO_POSITION, PatientIndex
 from stickystats.ingest.events.shared_events import EventSketches
-from stickystats.ingest.events.visits import ID_FIELD
+from stickystats.ingest.events.visits import ID_FIELD, UNCODED_FIELD
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
 from stickystats.ingest.problems import Problem, ProblemLog, locate_problems
 from stickystats.ingest.table import accept_rare_values, list_frequent_values, may_be_rare
 from stickystats.ingest.values.arrays import ColumnTypeError, convert_to_text
 from stickystats.ingest.values.codes import CodeDictionary, CodeNormalizer
-from stickystats.ingest.values.columns import BYTES_PER_CACHED_VALUE, ScalarNormalizer
+from stickystats.ingest.values.columns import (
+    BYTES_PER_CACHED_VALUE,
+    ScalarNormalizer,
+    split_time_array,
+)
 from stickystats.ingest.values.conventions import infer_conventions
 from stickystats.ingest.values.parsing import Conventions
 from stickystats.query.schema.event_tables import EventTable
@@ -82,6 +92,8 @@ class TableReader:
         columns = tuple(it for it in table.columns if it.name not in (self.visit_columns or ()))
         self.dictionaries = {it.name: CodeDictionary() for it in columns if it.type == "code"}
         self._id_fields = [] if self.visit_columns is None else [ID_FIELD]
+        if self._id_fields and UNCODED_FIELD in sources[0].column_names:
+            self._id_fields.append(UNCODED_FIELD)
         fields = [
             (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it)) for it in columns
         ]
@@ -104,6 +116,7 @@ class TableReader:
         self._frequent_values = frequent_values or {}
         self._sketches = EventSketches(sources)
         self._end_columns = sources[0].end_columns if sources else ()
+        self._stores_durations = any(it.name == DURATION_COLUMN for it in columns)
         columns = tuple({it.name: it for it in (*columns, *self._end_columns)}.values())
         self._schema = schema
         self._table_schema = schema.select_table(replace(table, columns=columns))
@@ -132,12 +145,8 @@ class TableReader:
                 pending_bytes = 0
             yield result.row_count
         self._write_batches(pending)
-        if (pair := self._sketches.find_copy()) and not options.is_rebinding:
-            self._source_errors.append(
-                f"{pair[0].name} and {pair[1].name} have mostly the same events, and both belong "
-                f"to the table {self.table.name}; remove one, or if they are two parts, merge them "
-                "into one file"
-            )
+        if not options.is_rebinding and (error := self._sketches.describe_copy(self.table.name)):
+            self._source_errors.append(error)
         self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
         self.rare_counts.update(accept_rare_values(self._table_schema, self.problems))
 
@@ -195,7 +204,8 @@ class TableReader:
             with self._lock:  # `cache` alone allows concurrent duplicates.
                 normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
             names = list(dict.fromkeys(headers.values()))
-            for read_batch in source.defer_batches(names + self._id_fields) if names else ():
+            extra_names = self._id_fields + ([source.time_column] if source.time_column else [])
+            for read_batch in source.defer_batches(names + extra_names) if names else ():
                 yield _Task(source, read_batch, headers, normalizers)
         except LoadError as error:
             errors.append(str(error))
@@ -216,7 +226,10 @@ class TableReader:
         if not result.row_count:
             return result
         columns = self._convert_columns(task, batch, patients, result)
+        needs_duration = np.zeros(result.row_count, np.bool_)
         if columns.keys() >= {"start", "end"}:
+            if task.source.lacks_durations:
+                needs_duration = mark_null_ends(self._table_schema, columns)
             result.problems += fill_ends(self._table_schema, columns) if self._end_columns else []
             result.problems += find_reversed_dates(self._table_schema, columns)
         is_valid = np.ones(result.row_count, np.bool_)
@@ -224,6 +237,7 @@ class TableReader:
             self._select_invalid_rows(problem, task, batch)
             if problem.invalid_rows is not None:
                 is_valid[problem.invalid_rows] = False
+        result.problems += find_missing_durations(needs_duration & is_valid)
         locate_problems(result.problems, task.source, batch)
         if len(columns) <= len(self._columns):
             return result
@@ -238,7 +252,8 @@ class TableReader:
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)
-        self._sketches.add_events(task.source, positions, columns)
+        read_times = partial(_read_start_times, task, batch, is_valid)
+        self._sketches.add_events(task.source, positions, columns, read_times)
         result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
         return result
 
@@ -246,9 +261,12 @@ class TableReader:
         self, task: _Task, batch: SourceBatch, patients: PatientIndex, result: _Result
     ) -> dict[str, Array]:
         """Return the ordinals or code ids of each column, and the positions for the key."""
-        columns = {}
+        columns: dict[str, Array] = {}
         for name, header in task.headers.items():
             array = batch.table[header].combine_chunks()
+            if name == DURATION_COLUMN and not self._stores_durations and "end" in columns:
+                has_end = ~mark_null_ends(self._table_schema, columns)
+                array = array.take(pa.array(np.arange(len(array)), mask=has_end))
             try:
                 if name == self._schema.key:
                     columns[name], problems = patients.join_keys(array)
@@ -280,3 +298,10 @@ class TableReader:
     def _add_rare_count(self, name: str, count: int) -> None:
         with self._lock:
             self.rare_counts += Counter({name: count})
+
+
+def _read_start_times(task: _Task, batch: SourceBatch, is_valid: Array, rows: Array) -> Array:
+    """Return the time of day in microseconds, or 0, of each of `rows` among the valid events."""
+    array = batch.table[task.source.time_column or task.headers["start"]]
+    values = array.take(np.flatnonzero(is_valid).take(rows)).combine_chunks()
+    return split_time_array(values, frozenset())[1]

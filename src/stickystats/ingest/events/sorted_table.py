@@ -13,7 +13,7 @@ from stickystats.ingest.events.partitions import (
     pack_records,
 )
 from stickystats.ingest.events.reading import TableReader
-from stickystats.ingest.events.visits import CODE_COLUMN, CODE_FIELD
+from stickystats.ingest.events.visits import CODE_COLUMN, CODE_FIELD, UNCODED_FIELD
 from stickystats.query.schema.model import Column
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.build.output import Array
@@ -82,6 +82,8 @@ class SortedEventTable:
         }
         if self._is_visit_table:
             code_ids = records["code"] if "code" in ordinals else np.zeros(len(records), np.uint8)
+            if UNCODED_FIELD in columns:
+                code_ids = np.where(columns.pop(UNCODED_FIELD), 0, code_ids)
             columns[CODE_FIELD] = self._visit_ordinals_by_id.take(code_ids)
         return columns
 

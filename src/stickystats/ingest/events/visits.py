@@ -17,6 +17,8 @@ VISIT_TABLE = "visit_occurrence"
 ID_FIELD = "#visit_id"  # As int64. A source has it instead of RANK_COLUMN and CODE_COLUMN.
 # Only the visits have it: the ordinal of their `code` in the vocabulary of CODE_COLUMN.
 CODE_FIELD = "#visit_code"
+# As int64, 1 for a visit whose events get a null CODE_COLUMN. Only a rebinding has it.
+UNCODED_FIELD = "#is_uncoded"
 RANK_COLUMN, CODE_COLUMN = "visit", "visit_code"
 REPEATED_VISIT = f"has a visit_occurrence_id in several rows of the table {VISIT_TABLE}"
 TOO_MANY_VISITS = "has too many visits"

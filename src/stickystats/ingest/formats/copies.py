@@ -22,14 +22,27 @@ def get_table_name(entry_name: str) -> str:
 
 def check_copies(table_name: str, sources: Sequence[Source]) -> None:
     """Raise LoadError if the name or the bytes of a file show that it copies another."""
-    _check_names(table_name, [Path(source.name) for source in sources])
+    _check_paths(table_name, sources)
+    if error := describe_copy_names(table_name, sources):
+        raise LoadError(error)
     _check_contents(table_name, sources)
 
 
-def _check_names(table_name: str, files: Sequence[Path]) -> None:
-    for path, count in Counter(map(Path.resolve, files)).items():
+def check_identical_files(table_name: str, sources: Sequence[Source]) -> None:
+    """As `check_copies`, without the names, for a table whose keys or events are compared."""
+    _check_paths(table_name, sources)
+    _check_contents(table_name, sources)
+
+
+def _check_paths(table_name: str, sources: Sequence[Source]) -> None:
+    for path, count in Counter(Path(source.name).resolve() for source in sources).items():
         if count > 1:
             raise LoadError(f"the table {table_name} includes the file {path} {count} times")
+
+
+def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | None:
+    """Return an error message if the name of one file suggests that it copies another."""
+    files = [Path(source.name) for source in sources]
     # Outside a directory of the table's name, parts differ only in a number or in their directory.
     named_files = {
         (len(path.parts), re.sub(r"part|[\W\d_]+", "", remove_format_suffixes(path).name)): file
@@ -38,7 +51,7 @@ def _check_names(table_name: str, files: Sequence[Path]) -> None:
         if get_table_name(path.name) == table_name.lower() != get_table_name(path.parent.name)
     }
     if len(named_files) > 1:
-        raise LoadError(
+        return (
             f"{' and '.join(map(str, named_files.values()))} are all named like the table "
             f"{table_name}; if they are its parts, put them in a directory of that name, and "
             "otherwise rename them"
@@ -47,10 +60,11 @@ def _check_names(table_name: str, files: Sequence[Path]) -> None:
     for file in files:
         stem = _COPY_MARKER.sub("", str(remove_format_suffixes(file.absolute())))
         if originals.setdefault(stem, file) != file:
-            raise LoadError(
+            return (
                 f"{originals[stem]} and {file} look like copies, and both belong to the table "
                 f"{table_name}; remove one, or if they are two parts, number them"
             )
+    return None
 
 
 def _check_contents(table_name: str, sources: Sequence[Source]) -> None:

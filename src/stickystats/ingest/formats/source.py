@@ -40,6 +40,8 @@ class Source(abc.ABC):
     visit_columns: frozenset[str] | None = None
     # The columns from which ingest/events/ends.py fills missing ends, as the source has them.
     end_columns: tuple[Column, ...] = ()
+    lacks_durations = False  # The file lacks an unstored column of `end_columns`.
+    time_column: str | None = None  # It has the time of day of an event's start, if not `start`.
 
     @abc.abstractmethod
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:

@@ -15,8 +15,14 @@ from stickystats.atlas.omop import (
     build_omop_schema,
 )
 from stickystats.ingest.events.ends import DURATION_COLUMN
-from stickystats.ingest.events.visits import CODE_COLUMN, ID_FIELD, RANK_COLUMN, VISIT_TABLE
-from stickystats.ingest.formats.copies import check_copies
+from stickystats.ingest.events.visits import (
+    CODE_COLUMN,
+    ID_FIELD,
+    RANK_COLUMN,
+    UNCODED_FIELD,
+    VISIT_TABLE,
+)
+from stickystats.ingest.formats.copies import check_identical_files
 from stickystats.ingest.formats.csv_header import HeaderHints
 from stickystats.ingest.formats.files import open_file
 from stickystats.ingest.formats.source import (
@@ -46,6 +52,7 @@ _FIELDS = {
     ]
 }
 _REFERENCED_TABLES = ("provider", "care_site")  # An export may lack these.
+_TIME_COLUMN = "#start_time"
 
 
 def open_export(
@@ -78,13 +85,18 @@ def open_export(
     for name, paths in files.items():
         hints = HeaderHints([*_FIELDS.get(name, {}).values(), f"{name}_id"], True)
         sources[name] = [open_file(path, hints, None, options) for path in paths]
-        check_copies(name, sources[name])
+        check_identical_files(name, sources[name])
     references = References(sources, options)
     cdm_sources: dict[str, list[Source]] = {}
     for name, table_schema in schemas.items():
         end_columns = _list_end_columns(name, table_schema, options)
+        fields = _FIELDS[name]
+        if "start" in fields and len(sources[name]) > 1:  # Only a comparison of files needs it.
+            fields = fields | {_TIME_COLUMN: fields["start"] + "time"}
+        if name == VISIT_TABLE and options.has_first_omop_ends and table_schema.has_column("code"):
+            fields = fields | {UNCODED_FIELD: fields["code"]}
         cdm_sources[name] = [
-            CdmSource(source, table_schema, _FIELDS[name], end_columns, references, options)
+            CdmSource(source, table_schema, fields, end_columns, references, options)
             for source in sources[name]
         ]
     return cdm_sources
@@ -171,11 +183,18 @@ class CdmSource(Source):
             options.has_first_omop_ends or not find_headers(file, PROCEDURE_END_FIELD)
         ):
             del self._fields["end"]
+        if DURATION_COLUMN in self._fields and not schema.has_column(DURATION_COLUMN):
+            self.lacks_durations = not find_headers(file, fields[DURATION_COLUMN])
+            if self.lacks_durations:
+                del self._fields[DURATION_COLUMN]
         if RANK_COLUMN in fields:
             self.visit_columns = frozenset(self._fields.keys() & {RANK_COLUMN, CODE_COLUMN})
             self._fields[ID_FIELD] = fields[RANK_COLUMN]
             for name in self.visit_columns:
                 del self._fields[name]
+        if UNCODED_FIELD in fields:
+            self.column_names.append(UNCODED_FIELD)
+            self._fields[UNCODED_FIELD] = fields[UNCODED_FIELD]
         own_fields = dict(self._fields)
         for name, field in self._fields.items():
             if "." in field:
@@ -183,6 +202,8 @@ class CdmSource(Source):
                 own_fields[name] = field.partition(".")[0] + "_id"
         headers = require_headers(file, dict.fromkeys(own_fields.values()))
         self._headers = {name: headers[field] for name, field in own_fields.items()}
+        if _TIME_COLUMN in fields and (found := find_headers(file, fields[_TIME_COLUMN])):
+            self.time_column, self._headers[_TIME_COLUMN] = _TIME_COLUMN, found[0]
         self._id_names = {name for name, field in own_fields.items() if field.endswith("_id")}
         parsed_headers = {
             column: self._headers[name]
@@ -228,6 +249,8 @@ class CdmSource(Source):
         ids = read_ids(self._file, batch, self._headers[name], self._options)
         if name == ID_FIELD:
             return pa.array(ids)
+        if name == UNCODED_FIELD:
+            return pa.array(ids == NULL_ID).cast(pa.int64())
         if "." in (field := self._fields[name]):
             ids = self._references.resolve_field(field, ids)
         values = pa.array(ids, mask=ids == NULL_ID)

@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 
 from stickystats.ingest.problems import (
     MAX_COUNTED_VALUES,
+    MAX_EXAMPLES,
     MAX_QUOTED_LENGTH,
     Problem,
     quote_token,
@@ -29,6 +30,7 @@ from stickystats.ingest.values.arrays import (
     is_numeric_type,
     is_text_type,
 )
+from stickystats.ingest.values.nulls import is_null_marker
 from stickystats.ingest.values.parsing import UNDECLARED_VALUE, Conventions, ValueParser
 from stickystats.ingest.values.spelling import (
     DECIMAL_SEPARATORS,
@@ -150,6 +152,8 @@ def collect_problems(
             invalid_indexes.setdefault(error.kind, []).append(distinct[index])
         if len(problem.value_counts) < MAX_COUNTED_VALUES:
             problem.value_counts[text] += count
+        if column.nullable and len(problem.null_markers) < MAX_EXAMPLES and is_null_marker(text):
+            problem.null_markers.append(text)
     for kind, indexes in invalid_indexes.items():
         problems[kind].invalid_rows = row_indexes[np.isin(text_indexes, indexes)]
     return list(problems.values())
@@ -195,19 +199,9 @@ class ScalarNormalizer:
         self._cache = ParseCache(self._parse_ordinal, cache_size)
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
-        may_have_times = self._column.type == "date" and array.type != pa.date32()
-        return self._normalize_values(self._split_times(array)[0] if may_have_times else array)
-
-    def _split_times(self, array: pa.Array) -> tuple[pa.Array, Int64Array]:
-        """Return each row's date, and its time of day in microseconds."""
-        if pa.types.is_timestamp(array.type):
-            times = array.cast(pa.time64("us"), safe=False).cast(pa.int64())
-            return format_dates(array.cast(pa.date32())), times.fill_null(0).to_numpy()
-        if not is_text_type(array.type):
-            return format_dates(array), np.zeros(len(array), np.int64)
-        encoded = _encode_texts(array)
-        dates, times_us = split_times(encoded.dictionary, self._null_texts)
-        return pc.dictionary_encode(dates).take(encoded.indices), times_us.take(encoded.indices)
+        if self._column.type == "date" and array.type != pa.date32():
+            array = split_time_array(array, self._null_texts)[0]
+        return self._normalize_values(array)
 
     def _normalize_values(self, array: pa.Array) -> NormalizedColumn:
         column = self._column
@@ -283,6 +277,18 @@ class ScalarNormalizer:
     def _parse_ordinal(self, text: str) -> int | None:
         units = self._parser.parse_units(text)
         return None if units is None else units - self._column.minimum
+
+
+def split_time_array(array: pa.Array, null_texts: frozenset[str]) -> tuple[pa.Array, Int64Array]:
+    """Return each row's date, and its time of day in microseconds."""
+    if pa.types.is_timestamp(array.type):
+        times = array.cast(pa.time64("us"), safe=False).cast(pa.int64())
+        return format_dates(array.cast(pa.date32())), times.fill_null(0).to_numpy()
+    if not is_text_type(array.type):
+        return format_dates(array), np.zeros(len(array), np.int64)
+    encoded = _encode_texts(array)
+    dates, times_us = split_times(encoded.dictionary, null_texts)
+    return pc.dictionary_encode(dates).take(encoded.indices), times_us.take(encoded.indices)
 
 
 def _encode_texts(array: pa.Array) -> pa.Array:

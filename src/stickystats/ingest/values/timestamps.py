@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pyarrow as pa
 
-from stickystats.ingest.values.columns import NormalizedColumn, ScalarNormalizer
+from stickystats.ingest.values.columns import NormalizedColumn, ScalarNormalizer, split_time_array
 from stickystats.ingest.values.spelling import TIME_PATTERN, InvalidValue
 from stickystats.ingest.values.times import MICROSECONDS_PER_DAY
 from stickystats.store.encoding import get_null_ordinal
@@ -16,7 +16,7 @@ class TimestampNormalizer(ScalarNormalizer):
 
     def normalize_array(self, array: pa.Array) -> NormalizedColumn:
         """The result's array has the type `timestamp[us]`. A date without a time is midnight."""
-        dates, times_us = self._split_times(array)
+        dates, times_us = split_time_array(array, self._null_texts)
         result = self._normalize_values(dates)
         ordinals = result.array.to_numpy()
         days = ordinals.astype(np.int64) + self._column.minimum
