@@ -35,7 +35,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [record-comparison.md](record-comparison.md) | Record comparison, and a restarted network with a history |
 | [release-latency.md](release-latency.md) | The timeline of one release, receipts, fast resends and the client's hedge |
 | [release-steps.md](release-steps.md) | A release's steps above its two round trips, in 0.7.0 |
-| [request-queue.md](request-queue.md) | A queue for a whole day |
+| [request-queue.md](request-queue.md) | A queue for a whole day, and why it was removed |
 | [resends.md](resends.md) | Resends in an overload |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning, longer batches, and pausing heavy scans |
@@ -67,6 +67,9 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 
 | Entry | Subject |
 |---|---|
+| [added-fields.md](added-fields.md) | Fields that a replica of the previous version cannot decode |
+| [fixed-group-size.md](fixed-group-size.md) | Why `cluster grow` was removed |
+| [gate.md](gate.md) | One gate while the coordinator's state may be outdated |
 | [cancellation.md](cancellation.md) | Cancelling a pending request |
 | [drops.md](drops.md) | A drop never draws again |
 | [epoch.md](epoch.md) | A rollback starts a fenced epoch |

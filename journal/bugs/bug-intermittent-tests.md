@@ -1,12 +1,13 @@
 # Tests that failed only in some runs
 
-CI refused two submissions for one test each, and did not name it. A full run at a load average of 60 to 100 had three failures
-that depend on chance, besides the [fault run](../fault-tests.md).
+CI refused two submissions for one test each, and did not name it. A full run at a load average of 60 to 100 and a later one had failures
+that depend on chance, besides those that the product caused in the [fault run](../fault-tests.md).
 
 | Test | Cause | Fix |
 |---|---|---|
 | `test_decoder_raises_only_its_declared_errors[entry]` | Its strategy passed positional arguments to a struct that takes only keywords. One of about 60 entry types has one, so 100 examples rarely reach it. Hypothesis draws constants from the source, so any edit changes the examples, even with a fixed seed. | Keyword arguments |
 | `test_chart_is_grouped_by_either_axis_and_exported`, in both browsers | It took every SVG line that starts with "ward " for a heading. The caption ends with "by sex and ward (rho=0.001)", and wraps at a width that follows the noisy counts. | It selects the bold lines. |
+| The fault runs, with `ConfigError` for a `node.toml` | Starting one replica listed every group's files, while the fault `lose_location` deleted a coordinator replica's directory. | It lists only its own group. |
 
 These were found by reading, and were not seen to fail:
 

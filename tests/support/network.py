@@ -136,11 +136,15 @@ class Network:
 
     def start_node(self, *names):
         for name in names:
-            processes.start_cluster(self.directory, node=name)
+            processes.start_cluster(self._get_group_directory(name), node=name)
 
     def stop_node(self, *names):
         for name in names:
-            processes.stop_cluster(self.directory, node=name)
+            processes.stop_cluster(self._get_group_directory(name), node=name)
+
+    def _get_group_directory(self, name):
+        """Another thread's fault can be deleting or replacing another group's files."""
+        return self.nodes[name].config_path.parents[1]
 
     def kill_node(self, *names):
         self._send_signal(names, signal.SIGKILL)
