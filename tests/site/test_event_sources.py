@@ -66,19 +66,19 @@ def test_copied_store_answers_event_requests(cluster, tmp_path):
 def test_extension_is_refused_until_every_snapshot_has_it(cluster, tmp_path):
     """It changes the schema, so it is the last test."""
     publish_export(cluster, "site-01", "old", tmp_path / "old")
-    additions = f'urgent = {{ type = "boolean" }}\n[events.visits]\nstart = {{ {DATE} }}\n'
+    additions = f'was_urgent = {{ type = "boolean" }}\n[events.visits]\nstart = {{ {DATE} }}\n'
     operator = OperatorClient(cluster.directory / "coordinator")
     operator.extend_schema(parse_schema(SCHEMA_TEXT + additions))
     texts = {
-        "labs": "id,start,code,value,urgent\n1,2020-01-15,A1,1,true\n2,2020-01-15,A1,1,false\n",
+        "labs": "id,start,code,value,was_urgent\n1,2020-01-15,A1,1,true\n2,2020-01-15,A1,1,false\n",
         "visits": "id,start\n3,2020-01-01\n",
     }
-    conditions = ["exists(visits)", "exists(labs l WHERE l.urgent)"]
+    conditions = ["exists(visits)", "exists(labs l WHERE l.was_urgent)"]
     for site in cluster.sites:
         command = ("site", "offers", cluster.directory / site, "--json")
         (offer,) = wait_until(lambda it=command: json.loads(run_command(*it).stdout)["offers"])
         names = [column["name"] for column in offer["schema"]["columns"]]
-        assert names == ["labs.urgent", "visits.start"]
+        assert names == ["labs.was_urgent", "visits.start"]
         run_command("site", "approve", cluster.directory / site, offer["digest"])
     publish_export(cluster, "site-01", "new", tmp_path / "first", texts)
     budgets = ages.get_settled_budgets(cluster)

@@ -80,6 +80,25 @@ def check_code_column_extension(old: Sequence[EventTable], new: Sequence[EventTa
             )
 
 
+def check_event_order_extension(old: Sequence[EventTable], new: Sequence[EventTable]) -> None:
+    """Raise InvalidSchema if `new`, an extension of `old`, can change the order of events.
+
+    Events with equal dates are ordered by their other columns, in the order of the columns' names.
+    """
+    new_columns = {table.name: table.columns for table in new}
+    for table in old:
+        old_names = {column.name for column in table.columns}
+        last_name = max(old_names.difference(DATE_COLUMNS), default="")
+        for column in new_columns[table.name]:
+            if column.name not in old_names and column.name < last_name:
+                raise InvalidSchema(
+                    f"event table {table.name!r}: column {column.name!r} cannot be added, since "
+                    "events with equal dates are ordered by their columns in name order, so "
+                    "requests and saved cohorts could select other events; use a name that sorts "
+                    f"after {last_name!r} in ASCII order, or add a new table"
+                )
+
+
 def _build_table(
     name: str, declarations: dict[str, Any], key: str, column_names: Container[str]
 ) -> EventTable:

@@ -180,6 +180,31 @@ def test_extension_keeps_the_column_that_a_code_set_reads(
     assert len(coordinator.machine.state.datasets[DATASET].schemas) == 3 - is_refused
 
 
+@pytest.mark.parametrize(
+    ("old_names", "added_name", "rules_version", "is_refused"),
+    [
+        (("value",), "analyser", 3, True),
+        (("value",), "Ward", 3, True),
+        (("amount", "value"), "unit", 3, True),
+        (("value",), "ward", 3, False),
+        (("amount",), "analyser", 3, False),
+        ((), "analyser", 3, False),
+        (("value",), "analyser", 2, False),
+    ],
+)
+def test_extension_keeps_the_order_of_events(
+    coordinator, old_names, added_name, rules_version, is_refused
+):
+    lines = ['events.labs.start = { type = "date", min = 1990-01-01, max = 2030-12-31 }']
+    lines += [f'events.labs.{name}.type = "boolean"' for name in (*old_names, added_name)]
+    extend_schema(coordinator, create_schema("a", "\n".join(lines[:-1])))
+    coordinator.machine.state.rules_version = rules_version
+    command = commands.ExtendSchema(create_schema("a", "\n".join(lines)))
+    refusal = coordinator.submit(command).refusal
+    assert bool(refusal and "sorts after 'value'" in refusal.detail) == is_refused
+    assert len(coordinator.machine.state.datasets[DATASET].schemas) == 3 - is_refused
+
+
 def test_schema_beyond_the_size_limit_is_refused(coordinator, monkeypatch):
     monkeypatch.setattr(schemas, "MAX_TOTAL_SCHEMA_BYTES", 1000)
     outcome = coordinator.submit(commands.ExtendSchema(create_schema(map(str, range(200)))))

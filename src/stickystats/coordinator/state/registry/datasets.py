@@ -39,7 +39,10 @@ from stickystats.protocol.roster import (
 )
 from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema.code_declarations import keep_code_spellings
-from stickystats.query.schema.event_tables import check_code_column_extension
+from stickystats.query.schema.event_tables import (
+    check_code_column_extension,
+    check_event_order_extension,
+)
 from stickystats.query.schema.model import check_schema_extension, decode_schema
 
 
@@ -204,6 +207,7 @@ class Registry:
                     check_schema_extension(previous := decode_schema(versions[-1]), schema)
                     if self._state.rules_version >= 3:
                         check_code_column_extension(previous.tables, schema.tables)
+                        check_event_order_extension(previous.tables, schema.tables)
                     schemas.check_legacy_patterns(self._state, previous, schema)
                     versions.append(encoded)
         self._state.offer_version += 1
