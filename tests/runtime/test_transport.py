@@ -470,12 +470,28 @@ async def test_revoked_certificate_is_disconnected_and_refused(deployment):
         pem = create_revocation_list(*authority, 1, Revocations(frozenset(serials)))
         first._update_revocations("site-01", pem)
         await listener.expect_events(("site-01-r2", False))
+        assert first.revoked_replicas == {"site-01-r2"}
         with pytest.raises(RpcUnavailable):
             await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
         with pytest.raises(RpcUnavailable, match="revoked"):
             await client.call("site-01-r1", "connections", b"", TIMEOUT_S)
     with pytest.raises(RpcUnavailable, match="revoked"):
         await first.call_replica("site-01-r2", "connections", b"", TIMEOUT_S)
+
+
+@run_in_loop
+async def test_revoked_certificate_does_not_mark_a_connected_replica_as_revoked(deployment):
+    first, listener = await deployment.start_node("site-01-r1")
+    await deployment.start_node("site-01-r2")
+    await listener.expect_events(("site-01-r2", True))
+    identity = first._links[Peer("site-01", "site-01-r2")].identity
+    old_identity = identity._replace(serial=identity.serial + 1)
+    authority = groups.read_authority(deployment.directory / "site-01")
+    revocations = Revocations(frozenset({old_identity.serial}))
+    first._update_revocations("site-01", create_revocation_list(*authority, 1, revocations))
+    with pytest.raises(HandshakeError, match="is revoked"):
+        first._check_revocation(SimpleNamespace(identity=old_identity, channel="replica"))
+    assert not first.revoked_replicas
 
 
 @pytest.mark.usefixtures("site_port_modes")

@@ -505,8 +505,15 @@ class Transport:
         if (group := connection.identity.group) in self.trust.revocations.problems:
             raise HandshakeError(f"{self._config.name} cannot read its revocation list of {group}")
         if self.trust.is_revoked(connection.identity):
-            if group == self._config.group and connection.channel == "replica":
-                self.revoked_replicas.add(connection.identity.name)
+            peer = Peer(group, connection.identity.name)
+            # A replaced machine has the name of a replica whose own link is valid.
+            has_other_link = self._links.get(peer, connection) is not connection
+            if (
+                group == self._config.group
+                and connection.channel == "replica"
+                and not has_other_link
+            ):
+                self.revoked_replicas.add(peer.replica)
             raise HandshakeError(f"certificate {connection.identity.serial:x} is revoked")
 
     def _attach_link(
