@@ -2,6 +2,8 @@
 
 import pytest
 
+from stickystats.consensus import machine
+from stickystats.consensus.recovery import MIN_TERM_GAP
 from tests.support.memory_disk import Files
 from tests.support.raft_cluster import start_group
 
@@ -126,3 +128,106 @@ def test_later_disk_in_the_first_election_replaces_the_restored_state():
     cluster.settle()
     assert [node.disk.set_aside_count > 0 for node in cluster.nodes.values()] == [True, True, False]
     assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"later"
+
+
+def restore_new_group(replica_count):
+    """Return a group whose replicas are down, and have a backup as their disks."""
+    cluster = start_group(replica_count)
+    commit_commands(cluster, b"kept", 10)
+    backup = cluster.nodes["a"].disk.copy_files()
+    for name in cluster.nodes:
+        mount_disk(cluster, name, backup, is_backup=True)
+    return cluster
+
+
+def test_restart_before_the_first_checkpoint_adds_no_term_gap():
+    cluster = restore_new_group(1)
+    node = cluster.nodes["a"]
+    cluster.start("a")
+    cluster.settle()
+    term = node.replica.term
+    cluster.restart("a")
+    assert node.disk.files.checkpoint.index == node.restored_index
+    cluster.settle()
+    assert node.replica.term == term + 1
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_entries_that_version_0_7_committed_after_a_restore_are_kept(replica_count):
+    cluster = restore_new_group(replica_count)
+    restored_index = cluster.nodes["a"].restored_index
+    for name, node in cluster.nodes.items():
+        node.restored_index = None  # Version 0.7.0 ignores the marker.
+        cluster.start(name)
+    cluster.commit(b"new")
+    cluster.settle()
+    for name, node in cluster.nodes.items():
+        cluster.crash(name)
+        assert node.disk.files.checkpoint.index == restored_index
+        node.restored_index = restored_index
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.settle()
+    for node in cluster.nodes.values():
+        assert node.disk.set_aside_count == 0
+        assert node.replica.application.get_commands()[-1] == b"new"
+
+
+def test_replica_that_missed_more_terms_than_a_checkpoint_lists_rejoins(monkeypatch):
+    monkeypatch.setattr(machine, "MAX_TERM_STARTS", 4)
+    cluster = start_group()
+    commit_commands(cluster, b"early", 10)
+    cluster.crash("c")
+    for number in range(6):
+        cluster.campaign("ba"[number % 2])
+        cluster.run_for(100)
+        cluster.settle()
+    commit_commands(cluster, b"late", 100)
+    cluster.allows_divergence = True
+    cluster.start("c")
+    cluster.run_for(5000)
+    cluster.settle()
+    assert cluster.nodes["c"].replica.application.get_commands()[-1] == b"late99"
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("election_count", [1, 6])
+def test_second_old_disk_is_replaced_after_an_old_disk_won_the_first_election(seed, election_count):
+    cluster = start_group(seed=seed)
+    commit_commands(cluster, b"kept", 10)
+    backup = cluster.nodes["a"].disk.copy_files()
+    commit_commands(cluster, b"early", 1)
+    first_disk = cluster.nodes["a"].disk.copy_files()
+    for number in range(election_count):
+        cluster.campaign("bc"[number % 2])
+        cluster.run_for(100)
+        cluster.settle()
+    commit_commands(cluster, b"lost", 30)
+    late_disks = copy_disks(cluster)
+    mount_disk(cluster, "a", first_disk)
+    for name in "bc":
+        mount_disk(cluster, name, backup, is_backup=True)
+    del cluster.history[11:]
+    cluster.run_for(5000)
+    cluster.allows_divergence = True
+    for name in cluster.nodes:
+        cluster.start(name)
+    commit_commands(cluster, b"new", 2)
+    assert late_disks["a"].checkpoint.term < cluster.nodes["a"].replica.term < MIN_TERM_GAP
+    for node in cluster.nodes.values():
+        node.disk.set_aside_count = 0
+    return_old_disk(cluster, late_disks)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="any term gap counts as a later quorum override"
+)
+def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restore():
+    cluster, early_disks, _ = create_lost_history(0, 0, 1)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"abandoned", 5)
+    late_disks = copy_disks(cluster)
+    cluster._leaders.clear()  # Old copies of every disk repeat terms.
+    roll_back_group(cluster, early_disks, 10, is_backup=False)
+    commit_commands(cluster, b"new", 5)
+    return_old_disk(cluster, late_disks)

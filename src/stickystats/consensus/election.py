@@ -119,6 +119,8 @@ class Election:
         )
         is_vacant = not has_leader and request.term >= raft.term
         is_granted = is_vacant and self._is_log_acceptable(request)
+        if is_granted:
+            raft.history.skip_lost_terms(request.term)
         reply = PreVoteReply(raft.term, request.term, is_granted, raft.is_trusted)
         position = (request.last_term, request.last_index)
         own_position = raft.log.get_last_position()

@@ -13,6 +13,10 @@ class DivergedState(DamagedState):
     """The local history is not the group's. No verification of the local files can refute that."""
 
 
+class UnknownAncestry(DivergedState):
+    """The applied state predates every term that the leader's checkpoint lists."""
+
+
 class RestartRequired(Exception):
     """The process should start again. Its files are not suspect."""
 

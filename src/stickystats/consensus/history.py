@@ -15,6 +15,10 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+# More than the elections between a backup and its restore. It is below `MIN_TERM_GAP`, so an old
+# disk that wins the first election does not count as a quorum override.
+RESTORE_TERM_INCREMENT = 100_000
+
 
 class Restore(NamedTuple):
     last_index: int  # This and `last_term` are of the backup.
@@ -29,7 +33,9 @@ class HistoryGuard:
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
 
     def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
-        self.restore = Restore(index, term, compute_unused_term(term, unix_time_us))
+        """Call this at boot. A stored commit index above `index` means that the restore ended."""
+        if self._raft.commit_index <= index:
+            self.restore = Restore(index, term, compute_unused_term(term, unix_time_us))
 
     def get_campaign_term(self) -> int:
         """† The first leader after a restore skips every term of the lost history.
@@ -40,7 +46,21 @@ class HistoryGuard:
         The term is raised only after a pre-vote, so a replica that is restored into a running group
         does not disturb it.
         """
-        return max(self._raft.term + 1, self.restore.first_term if self.restore else 0)
+        term, restore = self._raft.term, self.restore
+        if restore is None or term - restore.last_term > MIN_TERM_GAP:
+            return term + 1  # A second gap would count as a quorum override.
+        return max(term + 1, restore.first_term)
+
+    def skip_lost_terms(self, candidate_term: int) -> None:
+        """† Call this before granting a pre-vote. The reply then raises the candidate's term.
+
+        Counterexample: A has a disk from before the restore, wins the first election in term 2, and
+        commits x. B starts with a later disk, which has other entries of term 2, and leads next.
+        """
+        if self.restore and candidate_term < (
+            min_term := self.restore.last_term + RESTORE_TERM_INCREMENT
+        ):
+            self._raft.enter_term(min_term)
 
     def end_restore(self, restore: Restore) -> None:
         """Call this before the first entry after the backup is applied.
@@ -49,8 +69,10 @@ class HistoryGuard:
         They are committed if a disk from before the restore has won the first election.
         """
         self.restore, log = None, self._raft.log
-        if log.contains(restore.last_index, restore.last_term) and (
-            log.get_term(restore.last_index + 1) - restore.last_term <= MIN_TERM_GAP
+        if (
+            self._raft.peer_names
+            and log.contains(restore.last_index, restore.last_term)
+            and log.get_term(restore.last_index + 1) - restore.last_term <= MIN_TERM_GAP
         ):
             raise DivergedState(
                 f"the leader's entry {restore.last_index + 1} is from before the restore"

@@ -2,6 +2,7 @@
 
 from stickystats.consensus.errors import (
     DivergedState,
+    UnknownAncestry,
     UnsupportedFormat,
     describe_unsupported_version,
 )
@@ -70,6 +71,11 @@ class Machine:
         discarded the entries that wrote them.
         """
         terms = [term for index, term in checkpoint.term_starts if index <= self.applied_index]
+        if self.applied_index and not terms:
+            raise UnknownAncestry(
+                f"applied entry {self.applied_index} precedes the leader's last "
+                f"{len(checkpoint.term_starts)} terms"
+            )
         if self.applied_index and terms[-1:] != [self.applied_term]:
             raise DivergedState(
                 f"applied entry {self.applied_index} (term {self.applied_term}) is not in the "

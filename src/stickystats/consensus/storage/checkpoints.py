@@ -15,7 +15,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from stickystats.consensus.errors import DivergedState
+from stickystats.consensus.errors import DivergedState, UnknownAncestry
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Dispute, Row
 from stickystats.consensus.provenance import Provenance
@@ -219,6 +219,8 @@ class Checkpoints:
             return None
         try:
             self._machine.check_ancestry(checkpoint)
+        except UnknownAncestry:
+            raise  # No evidence against the leader, so only the local state is replaced.
         except DivergedState as error:
             raft.history.resolve_conflict(error, leader_name)
             return None
