@@ -176,6 +176,22 @@ def test_only_current_and_recently_scanned_stores_stay_in_memory(installed):
     assert [entry.is_loaded() for entry in entries] == [True, False, False, True, True]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a scan frees earlier stores")
+def test_rotation_keeps_at_most_two_stores_beside_the_current_one(installed):
+    stores, current_key, path = installed
+    stores.update_memory(current_key, is_current=True)
+    *old_keys, new_key = [replace(current_key, snapshot=it) for it in ("old-1", "old-2", "new")]
+    for key in (*old_keys, new_key):
+        shutil.copytree(path, path.with_name(key.directory_name))
+    for key in old_keys:
+        stores.record_scan(key)
+        with stores.acquire(key) as store:
+            store.load()
+    stores.update_memory(new_key, is_current=True)
+    entries = [stores._get_entry(key.directory_name) for key in (current_key, new_key, *old_keys)]
+    assert sum(entry.is_loaded() for entry in entries) <= 3
+
+
 def test_store_is_matched_to_a_snapshot_whose_fingerprint_was_lost(installed):
     stores, _, path = installed
     assert stores.match_stores([path.name], [("people", "s1")], False) == {path.name}
