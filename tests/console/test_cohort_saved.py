@@ -15,6 +15,9 @@ def network(tmp_path_factory, browser_name):
     with start_diagnosis_network(tmp_path_factory.mktemp(browser_name)) as network:
         with network.create_client() as client:
             client.cohorts.save("pinned", {"entry": DIABETES}, dataset="clinical", title="Pinned")
+            comparison = {"kind": "entry", "column": "end", "minimum": "2020-01-05"}
+            design = {"entry": DIABETES, "comparison": comparison}
+            client.cohorts.save("compared", design, dataset="clinical", title="Compared")
         publish_extension(network)
         yield network
 
@@ -53,3 +56,11 @@ def test_saved_version_keeps_its_definitions_after_an_extension(page, network):
     page.get_by_text("Text form", exact=True).click()
     text_form = json.loads(download_file(page, "Download the text form").read_text())
     assert text_form["define"] == expected_definitions
+
+
+def test_saved_text_form_keeps_a_criterion_on_the_entry_record(page, network):
+    open_saved_cohort(page, network, "compared@1")
+    expect(get_region(page, "Saved version")).to_contain_text("opens in its saved text form")
+    expect(page.locator(".reading")).to_contain_text(
+        "Group A has an entry record with an end date on or after 2020-01-05"
+    )

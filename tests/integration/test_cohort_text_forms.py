@@ -53,3 +53,39 @@ def test_tables_of_a_release_ignore_a_later_schema(network):
     assert expected["tables"][0]["labels"] == ["Sex: female", "Sex: not recorded"]
     publish_extension(network)
     assert request_tables(network, release_id, design, "baseline").json() == expected
+
+
+def test_tables_of_a_release_ignore_unused_parts_on_a_later_table(network):
+    criterion = {"kind": "event", "table": "periods"}
+    additions = {"outcome": {"table": "periods"}, "characteristics": [criterion]}
+    cases = []
+    for analysis, fields, unused_fields in [
+        ("count", {}, additions | {"comparison": criterion}),
+        ("baseline", {}, {"outcome": additions["outcome"]}),
+        ("incidence", {"outcome": INFARCTION}, {"characteristics": [criterion]}),
+    ]:
+        design = {"entry": DIABETES, **fields}
+        body = build_request(network, design, analysis)
+        release_id = network.call_api("POST", "/v1/releases", body).json()["id"]
+        expected = request_tables(network, release_id, design, analysis).json()["tables"]
+        cases.append((release_id, design | unused_fields, analysis, expected))
+    publish_extension(network)
+    for *arguments, expected in cases:
+        assert request_tables(network, *arguments).json() == {"tables": expected}
+
+
+def test_text_form_with_an_entry_record_keeps_criteria_on_it(network):
+    cohort = request_plan(network, {"entry": DIABETES}).json()["cohort"]
+    entry_record = {"table": "conditions", "events": "cohort_step0"}
+    design = {
+        "definitions": cohort | {"entry_record": entry_record},
+        "characteristics": [{"kind": "entry", "column": "end", "maximum": "2020-12-31"}],
+    }
+    publish_extension(network)
+    (table,) = run_analysis(network, design, "baseline")
+    assert table["Cohort: patients"][-1] == 400
+    for field in entry_record:
+        design["definitions"]["entry_record"] = entry_record | {field: "missing"}
+        response = request_plan(network, design)
+        assert response.status == 400
+        assert "'missing'" in response.json()["detail"]

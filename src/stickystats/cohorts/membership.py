@@ -14,7 +14,7 @@ from stickystats.cohorts.criteria import (
     format_count,
     join_alternatives,
 )
-from stickystats.query.errors import InvalidRequest, call_at
+from stickystats.query.errors import InvalidRequest, call_at, quote_input
 from stickystats.query.schema.model import Column
 
 COHORT_NAME = "cohort"
@@ -40,7 +40,7 @@ def translate_membership(design: model.Design, translator: CriterionTranslator) 
     if design.entry:
         return _translate_entry(design.entry, design.groups, translator)
     if design.definitions:
-        return _read_definitions(design.definitions)
+        return _read_definitions(design.definitions, translator)
     if not any(map(translator.schema.find_table, CDM_TABLES)):
         raise InvalidRequest(
             f"an ATLAS cohort needs a dataset with the OMOP schema, which "
@@ -120,14 +120,24 @@ def _translate_group(
     return Clause(f"({expression}) IS NOT TRUE", f"Exclude those who have {text}")
 
 
-def _read_definitions(definitions: model.Definitions) -> Membership:
+def _read_definitions(
+    definitions: model.Definitions, translator: CriterionTranslator
+) -> Membership:
     if COHORT_NAME not in definitions.define:
         raise InvalidRequest(f"definitions: `define` must have {COHORT_NAME!r}, as events")
     sentence = "Patients enter at their first event of “cohort”, which the text form defines."
     steps = [Clause(COHORT_NAME, "Patients in the cohort")]
-    return Membership(
+    membership = Membership(
         definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, "cohort exit"
     )
+    if (record := definitions.entry_record) is None:
+        return membership
+    if record.events not in definitions.define:
+        raise InvalidRequest(
+            f"definitions: `define` must have {quote_input(record.events)}, for `entry_record`"
+        )
+    columns = call_at("definitions", translator.get_table, record.table).columns
+    return membership._replace(entry_columns=columns, entry_events=record.events)
 
 
 def _import_atlas(definition: dict[str, Any]) -> Membership:

@@ -92,9 +92,17 @@ class Outcome(EventSelection, frozen=True):
     max_days: Annotated[int, msgspec.Meta(ge=2, le=MAX_DAYS)] = 365
 
 
+class EntryRecord(_Fields, frozen=True):
+    """Criteria on the entry record read the first of the defined `events`, a subset of `table`."""
+
+    table: str
+    events: str
+
+
 class Definitions(_Fields, frozen=True):
     define: dict[str, str]
     code_sets: dict[str, Any] = {}
+    entry_record: EntryRecord | None = None
 
 
 class Design(_Fields, frozen=True):

@@ -8,6 +8,8 @@ from functools import partial
 from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
+from msgspec.structs import replace
+
 from stickystats.cohorts import model
 from stickystats.cohorts.criteria import (
     Clause,
@@ -174,6 +176,16 @@ class Study:
                 labels = ["Sex: male, other or unknown", "Sex: female"]
                 items.append(Characteristic({"column": "study_is_female"}, labels))
         return items
+
+
+def remove_unused_fields(design: model.Design, analysis: AnalysisName) -> model.Design:
+    """The fields that `analysis` does not use can name a table that its release's schema lacks."""
+    return replace(
+        design,
+        outcome=design.outcome if analysis in ("incidence", "survival") else None,
+        comparison=None if analysis in ("count", "attrition") else design.comparison,
+        characteristics=design.characteristics if analysis == "baseline" else (),
+    )
 
 
 def _build_age_axis(edges: tuple[int, ...]) -> dict[str, Any]:

@@ -5,7 +5,7 @@ from typing import Annotated, Any, TypedDict
 import msgspec
 
 from stickystats.cohorts.model import decode_design
-from stickystats.cohorts.study import AnalysisName, Study
+from stickystats.cohorts.study import AnalysisName, Study, remove_unused_fields
 from stickystats.coordinator.api.bodies.fields import refer_to
 from stickystats.protocol.concepts import Concept
 from stickystats.query.events.compiler import Compiler
@@ -28,8 +28,13 @@ class CohortPlan(CohortDefinitions):
     analyses: dict[AnalysisName, list[Annotated[Any, refer_to("Statistic")]]]
 
 
-def build_study(design: bytes, encoded_schema: bytes, get_vocabulary: VocabularySource) -> Study:
-    """Raises InvalidRequest unless the definitions compile."""
+def build_study(
+    design: bytes,
+    encoded_schema: bytes,
+    get_vocabulary: VocabularySource,
+    analysis: AnalysisName | None = None,
+) -> Study:
+    """Raises InvalidRequest unless the definitions compile: all, or those that `analysis` uses."""
     schema = decode_cached_schema(encoded_schema)
     vocabulary = get_vocabulary(schema.vocabulary)
 
@@ -38,7 +43,9 @@ def build_study(design: bytes, encoded_schema: bytes, get_vocabulary: Vocabulary
             return None
         return next(iter(find_concepts(vocabulary, [code], [system], "", 1)), None)
 
-    study = Study(decode_design(design), schema, find_concept)
+    fields = decode_design(design)
+    fields = remove_unused_fields(fields, analysis) if analysis else fields
+    study = Study(fields, schema, find_concept)
     code_sets = msgspec.json.decode(msgspec.json.encode(study.code_sets))
     Compiler(Graph(schema, vocabulary), code_sets, study.define)
     return study

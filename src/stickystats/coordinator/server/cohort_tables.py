@@ -68,7 +68,7 @@ def derive_tables(
     get_vocabulary: VocabularySource,
 ) -> list[CohortTable]:
     """Raises InvalidRequest if the release's statistics lack the shape of the analysis."""
-    study = build_study(design, schema, get_vocabulary)
+    study = build_study(design, schema, get_vocabulary, analysis)
     results = Release(expand_document(stored_document)).statistics
     statistics = study.list_analyses(1).get(analysis, [])
     problem = f"the release is not the {analysis} of this design"

@@ -105,7 +105,8 @@ function createSection(title, hint, ...content) {
 /** An imported cohort, with `atlas` or `definitions`, has no editable entry and steps. */
 export function createDesignEditor({ dataset, signal }, design) {
   const { atlas, definitions } = design;
-  const getEntryColumns = () => entry?.getColumns() ?? IMPORTED_ENTRY_COLUMNS;
+  const recordColumns = dataset.schema.events[definitions?.entry_record?.table ?? ""];
+  const getEntryColumns = () => entry?.getColumns() ?? recordColumns ?? IMPORTED_ENTRY_COLUMNS;
   const scope = { dataset, signal, getEntryColumns };
   const entry = atlas || definitions ? null : createEntryEditor(scope, design.entry ?? {});
   const groups = createEditorList({

@@ -181,7 +181,10 @@ class CohortPage {
         throw new Error(`The cohort is for the dataset ${item.dataset}, which is not available.`);
       }
       const { entry, groups, atlas, ...analyses } = design;
-      const textForm = { ...analyses, definitions: { code_sets, define } };
+      // As `entry_events` in cohorts/membership.py.
+      const events = Object.keys(define).findLast((name) => name.startsWith("cohort_step"));
+      const entry_record = entry ? { table: entry.table, events } : undefined;
+      const textForm = { ...analyses, definitions: { code_sets, define, entry_record } };
       const isEditable = await hasSavedDefinitions(saved, this.#signal);
       const origin = { item, sentences: isEditable ? undefined : sentences };
       await this.#replaceDraft(isEditable ? design : textForm, origin, item.dataset);
