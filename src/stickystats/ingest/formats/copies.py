@@ -40,6 +40,11 @@ def _check_paths(table_name: str, sources: Sequence[Source]) -> None:
             raise LoadError(f"the table {table_name} includes the file {path} {count} times")
 
 
+def get_original_stem(file: Path) -> str:
+    """Return the path without its format, and without what a file manager adds to a copy's name."""
+    return _COPY_MARKER.sub("", str(remove_format_suffixes(file.absolute())))
+
+
 def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | None:
     """Return an error message if the name of one file suggests that it copies another."""
     files = [Path(source.name) for source in sources]
@@ -58,7 +63,7 @@ def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | Non
         )
     originals: dict[str, Path] = {}
     for file in files:
-        stem = _COPY_MARKER.sub("", str(remove_format_suffixes(file.absolute())))
+        stem = get_original_stem(file)
         if originals.setdefault(stem, file) != file:
             return (
                 f"{originals[stem]} and {file} look like copies, and both belong to the table "
