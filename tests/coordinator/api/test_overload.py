@@ -7,7 +7,9 @@ import pytest
 from stickystats.coordinator.api import overload
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.overload import MIN_RUNNING_CAPACITY, LoadShedder
+from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.coordinator.state.model import Request, Requester
+from tests.support.coordinator_log import CoordinatorLog
 
 
 class Backlog:
@@ -17,6 +19,7 @@ class Backlog:
         self.requests, self.is_up, self.now_s, self.interval_s = {}, True, 0.0, interval_s
         self.last_request_sequence = 0
         self.admission = SimpleNamespace(open_counts=Counter(), open_network_counts={b"n": 1})
+        self.admission.queue = SimpleNamespace(describe_cancelled_requests=lambda _: "")
         machine = SimpleNamespace(state=self, admission=self.admission)
         self.shedder = LoadShedder(lambda: machine, lambda _: self.is_up, lambda: self.now_s)
 
@@ -88,3 +91,15 @@ def test_stall_after_a_high_throughput_queues_three_seconds_of_requests():
         backlog.shedder.record_throughput(saved_count)
     outcomes = backlog.submit_requests(f"analyst-{index % 300}" for index in range(4000))
     assert 2700 <= outcomes["admitted"] <= 3000
+
+
+def test_rejection_states_the_number_of_cancelled_requests():
+    log = CoordinatorLog()
+    log.create_analyst("ada")
+    for index in range(overload.MAX_OPEN_REQUESTS_PER_ANALYST):
+        release_id = log.admit_names([str(index)], "ada").release_id
+        if index < 500:
+            assert log.submit_command(CancelRelease("ada", release_id)).refusal is None
+    shedder = LoadShedder(lambda: log.machine, lambda _: False)
+    rejection = shedder.find_rejection(Caller("ada", False))
+    assert rejection.code == "rate_limited" and "500 are cancelled" in rejection.detail

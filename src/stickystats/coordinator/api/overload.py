@@ -96,6 +96,7 @@ class LoadShedder:
         if caller.is_administrator or not open_count:
             return Refusal("unavailable", f"{detail}; this request was not admitted")
         detail += f", and analyst {caller.name!r} has reached its share with {open_count}"
+        detail += self._get_machine().admission.queue.describe_cancelled_requests(caller.name)
         return Refusal("rate_limited", detail)
 
     @contextmanager

@@ -62,9 +62,7 @@ class OpenRequests:
         """Raise `Refused` unless `analyst` may open another request."""
         counts = self.holder_counts if self._state.rules_version >= 3 else self.payer_counts
         count, open_count = counts[analyst], len(self._state.requests)
-        cancelled_count = count - self.payer_counts[analyst]
-        suffix = f"; {cancelled_count} are cancelled, and count until every site has aborted them"
-        suffix = suffix if cancelled_count else ""
+        suffix = self.describe_cancelled_requests(analyst) if counts is self.holder_counts else ""
         is_administrator = self._state.analysts[analyst].is_administrator
         if count >= MAX_OPEN_REQUESTS_PER_ANALYST and not is_administrator:
             detail = f"an analyst may have {MAX_OPEN_REQUESTS_PER_ANALYST} pending releases"
@@ -83,6 +81,12 @@ class OpenRequests:
             is_full = self._definition_bytes >= LEGACY_MAX_OPEN_BYTES
         if is_full or open_count >= MAX_OPEN_REQUESTS:
             raise Refused("unavailable", "the queue of pending releases is full")
+
+    def describe_cancelled_requests(self, analyst: str) -> str:
+        """Return the suffix for a refusal that is due to `holder_counts`."""
+        count = self.holder_counts[analyst] - self.payer_counts[analyst]
+        suffix = f"; {count} are cancelled, and count until every site has aborted them"
+        return suffix if count else ""
 
     def can_join(self, requester: Requester) -> bool:
         """Return whether `requester` can be added to an open request."""
