@@ -25,7 +25,11 @@ def test_interrupted_repeat_loses_no_release(coordinator, interruption, monkeypa
         responder = site.application._responder
         start_job, responder._start_job = responder._start_job, jobs.append
     finish_repair(coordinator)
-    assert len(jobs) == len(documents) and not coordinator.dataset.is_open
+    assert len(jobs) == len(documents)
+    assert coordinator.dataset.is_open == (interruption == "timeout")
+    if interruption == "timeout":
+        [problem] = list_repair_problems(coordinator.machine, None)
+        assert "site-a is still computing" in problem
     responder._start_job = start_job
     if interruption == "election":
         site.application.set_leadership(True)
@@ -33,6 +37,25 @@ def test_interrupted_repeat_loses_no_release(coordinator, interruption, monkeypa
         start_job(job)
     for job in jobs if interruption == "postponed vote" else ():
         site.application.finish_job(job, "retry")
+    assert_recovered(coordinator, documents)
+    assert not list(list_repair_problems(coordinator.machine, None))
+
+
+def test_unreadable_source_keeps_no_gate_closed(coordinator):
+    site, jobs = coordinator.sites["site-a"], []
+    with lose_values_and_documents(coordinator, site) as documents:
+        responder = site.application._responder
+        start_job, responder._start_job = responder._start_job, jobs.append
+        site.application.find_blocked_datasets = lambda: {DATASET: "source_unavailable"}
+    finish_repair(coordinator)
+    coordinator.machine.admission.gate.check_all_datasets()
+    assert coordinator.application.repairs.run is None
+    [problem] = list_repair_problems(coordinator.machine, None)
+    assert "source_unavailable" in problem
+    site.application.find_blocked_datasets, responder._start_job = dict, start_job
+    for job in jobs:
+        start_job(job)
+    assert request_repair(coordinator).problems == ()
     assert_recovered(coordinator, documents)
 
 

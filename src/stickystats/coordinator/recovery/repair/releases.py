@@ -26,7 +26,8 @@ from stickystats.query.statistics.codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
-REPEAT_TIMEOUT_MS = 300_000.0  # Then other sites get their turn, and the next run continues.
+REPEAT_TIMEOUT_MS = 300_000.0  # Then the site's datasets open, and the next run continues.
+BLOCKED_REPEAT_TIMEOUT_MS = 10_000.0  # If the site cannot read the dataset. No run follows.
 
 
 @dataclass(slots=True, eq=False)
@@ -51,6 +52,7 @@ class ReleaseCopier:
         self._reader = CommitReader(run)
         self._networks = NetworkFinder(run)
         self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
+        self._timeout_causes: dict[tuple[str, str], str] = {}  # Of repeats, by site and dataset.
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
 
     def copy_releases(self, sites: list[str], ready_sites: list[str]) -> Task[None]:
@@ -187,12 +189,28 @@ class ReleaseCopier:
     def _repeat_restored_releases(self, batch: list[_Copy], site: str) -> Task[None]:
         run, restored = self._run, [copy for copy in batch if copy.lost.records[site].is_restored]
         query = recovery.RepeatReleases(self._list_commits(restored, site))
-        deadline_ms = run.now_ms + REPEAT_TIMEOUT_MS
+        start_ms, dataset = run.now_ms, batch[0].entry.dataset
         while restored and (yield from run.query_sites({site: query}, bool)).get(site):
-            if run.now_ms >= deadline_ms:
-                return run.fail_site(site, "is still computing the values that its rollback lost")
+            if self._check_repeat_timeout(site, dataset, run.now_ms - start_ms):
+                return
             query = replace(query, is_poll=True)
             yield from run.wait_until(lambda: False, 1000 * recovery.POLL_INTERVAL_S)
+
+    def _check_repeat_timeout(self, site: str, dataset: str, elapsed_ms: float) -> bool:
+        """Record and return whether this run stops waiting for the repeats of `dataset` at `site`.
+
+        The site does not fail, because all of its datasets wait for its `FinishRepair`.
+        """
+        reason = self._run.services.get_link(site).blocked_datasets.get(dataset)
+        is_blocked = reason not in (None, "budget_exhausted")  # A repeat costs nothing.
+        if is_blocked and elapsed_ms >= BLOCKED_REPEAT_TIMEOUT_MS:
+            cause = f"{site} cannot compute its lost values of {dataset!r} until {reason} ends"
+            self._timeout_causes[site, dataset] = cause
+        elif elapsed_ms >= REPEAT_TIMEOUT_MS:
+            cause = f"{site} is still computing its lost values of {dataset!r}"
+            self._timeout_causes[site, dataset] = cause
+            self.awaited_sites.add(site)
+        return (site, dataset) in self._timeout_causes
 
     def _list_commits(self, batch: list[_Copy], site: str) -> tuple[recovery.CommittedRelease, ...]:
         return tuple(
@@ -221,7 +239,7 @@ class ReleaseCopier:
         view = run.machine.registry.get_view(site, entry.dataset)
         if view and name in view.snapshots and view.snapshots[name].is_retired:
             return run.add_notice(f"{site} has lost its values of releases on the retired {name}")
-        cause = (
+        cause = self._timeout_causes.get((site, entry.dataset)) or (
             f"{site} has lost its values, and needs their snapshot's rows, their roster "
             "and a policy that allows them; its `site audit` shows the cause"
         )
