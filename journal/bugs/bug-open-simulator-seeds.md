@@ -97,4 +97,6 @@ Unlike the [proven limits](../rollback-limits.md), this is a choice: the coordin
 then reports another snapshot, at the price of refusals after a plain reboot. That was not built.
 
 Commit 477daa0e made the model accept this case. That excused an avoidable violation, so it was reverted, and `test_repair_checks.py`
-expected the seed to fail. It passes since the [gate](../gate.md) admits no request before the site's report.
+expected the seed to fail. The [gate](../gate.md) now admits no request before the site's report, which
+`test_request_uses_the_current_snapshot_although_no_site_reveals_a_rollback` shows. The seed passes too, but that is no evidence: an independent
+tester (a model) found that it also passes with the gate's checks disabled, so it no longer reaches this case.

@@ -69,7 +69,9 @@ def test_refusal_cannot_blame_another_site_or_invent_a_code(coordinator):
     send_answer(coordinator, request, Votes({request.attempt: refusal}))
     send_answer(coordinator, request, Aborted((request.attempt,)))
     expected = Refusal("site_policy", f"{CHEATER}: " + "x" * 1000, (CHEATER,))
-    assert get_outcome(coordinator, request) == RefusedRelease(expected, {}, (request.analyst,))
+    assert get_outcome(coordinator, request) == RefusedRelease(
+        expected, {}, (request.analyst,), request.dataset
+    )
     assert coordinator.sites["site-a"].get_account() == ("0", "0")
 
 

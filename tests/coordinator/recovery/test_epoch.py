@@ -246,7 +246,7 @@ class TestOutcomes:
         redirect = coordinator.machine.get_release(release_id)
         assert isinstance(redirect, Redirect) and coordinator.read_document(redirect.release_id)
 
-    def test_decided_attempt_that_a_lost_drop_closed_ends_retryable(self, coordinator):
+    def test_decided_attempt_that_a_lost_drop_closed_redirects_to_its_successor(self, coordinator):
         with coordinator.withhold_calls(Commit, LAST_SITE):
             release_id = coordinator.apply_command(REQUEST).release_id
             disks = coordinator.copy_disks()
@@ -254,7 +254,7 @@ class TestOutcomes:
         assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[1]))
         coordinator.boot_from_disks(disks)
         coordinator.settle_messages()
-        assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
+        assert coordinator.read_document(coordinator.machine.get_release(release_id).release_id)
         assert not any(reserved for _, reserved in coordinator.get_coordinator_accounts().values())
 
     def test_site_refunds_a_lost_attempt_before_the_dataset_opens(self, coordinator):

@@ -5,8 +5,16 @@ import pytest
 from stickystats.coordinator.commit.refusals import combine_refusals
 from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import REPLACED_ROSTER_REFUSAL, Prepare, Refusal
+from tests.coordinator.recovery.repair.test_releases import SECOND_SCHEMA
 from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.simulation.fixtures import (
+    ADMINISTRATOR,
+    DATASET,
+    PROBE_QUERIES,
+    SECOND_DATASET,
+    create_admit_command,
+    create_publish_command,
+)
 from tests.support.repair import create_analysts, finish_repair, publish_documents, request_as
 from tests.support.rollbacks import RestorableCoordinator
 
@@ -40,6 +48,34 @@ def test_new_request_binds_no_key_to_a_stale_snapshot(coordinator, is_restore):
     saved = coordinator.machine.get_release(coordinator.apply_command(command).release_id)
     entry = coordinator.machine.archive.get_catalogue_entry(saved.number)
     assert entry.network_snapshot_id == network_id
+
+
+def test_request_uses_the_current_snapshot_although_no_site_reveals_a_rollback(coordinator):
+    """Both sides return to disks on which the site has published, but not reported, a snapshot."""
+    disks, epoch = coordinator.copy_disks(), coordinator.machine.state.epoch
+    coordinator.sites[ABSENT_SITE].submit(create_publish_command(ABSENT_SITE, "next", False))
+    coordinator.boot_from_disks(disks, silent_site=ABSENT_SITE)
+    command = create_admit_command(ADMINISTRATOR, [FIRST], idempotency_key="key")
+    coordinator.submit(command)
+    finish_repair(coordinator)
+    release_id = coordinator.apply_command(command).release_id  # The client's repeat.
+    archive = coordinator.machine.archive
+    entry = archive.get_catalogue_entry(archive.get_release(release_id).number)
+    assert coordinator.machine.state.epoch == epoch
+    assert archive.get_network(entry.network_snapshot_id).snapshots_by_site[ABSENT_SITE] == "next"
+
+
+def test_withdrawn_first_roster_closes_no_gate_after_a_repair(coordinator):
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    coordinator.apply_command(commands.CreateDataset(bytes(32), SECOND_SCHEMA, "rho", ()))
+    coordinator.apply_command(commands.ProposeRoster(SECOND_DATASET, SITE_NAMES))
+    coordinator.approve_offers(SITE_NAMES[0])
+    assert coordinator.machine.registry.get_view(SITE_NAMES[0], SECOND_DATASET).roster_ids
+    coordinator.apply_command(commands.ChangeRoster(SECOND_DATASET, (), (), True))
+    assert coordinator.machine.state.datasets[SECOND_DATASET].proposed_roster_id is None
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, bytes(32))).refusal
+    assert refusal.code == "not_found"
 
 
 def test_request_after_a_lost_drop_names_the_change_to_repeat(coordinator):
@@ -112,3 +148,26 @@ def test_site_confirms_a_cancellation_before_its_next_routine_status(coordinator
     finish_repair(coordinator)
     assert coordinator.machine.get_release(release_id).refusal.code == "unavailable"
     assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
+
+
+def test_only_a_member_confirms_a_repeated_cancellation(coordinator):
+    members = list(SITE_NAMES[1:])
+    coordinator.change_roster(*members)
+    coordinator.apply_command(commands.CreateDataset(bytes(32), SECOND_SCHEMA, "rho", SITE_NAMES))
+    coordinator.approve_offers()
+    for site in SITE_NAMES:
+        coordinator.publish_snapshot(site, "s0", dataset=SECOND_DATASET)
+    release_id = add_pending_request(coordinator)
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        coordinator.apply_command(commands.CancelRelease(ADMINISTRATOR, release_id))
+    assert coordinator.machine.get_release(release_id).refusal.code == "cancelled"
+    assert coordinator.machine.admission.cancellations.list_confirming_sites(release_id) == members
+
+
+@pytest.mark.xfail(strict=True, reason="a site logs the position of a cancellation, not its id")
+def test_confirmed_cancellation_is_not_retryable_after_a_rollback(coordinator):
+    release_id = add_pending_request(coordinator)
+    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        coordinator.apply_command(commands.CancelRelease(ADMINISTRATOR, release_id))
+    finish_repair(coordinator)
+    assert coordinator.machine.get_release(release_id).refusal.code == "cancelled"

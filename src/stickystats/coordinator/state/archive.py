@@ -92,6 +92,7 @@ class RefusedRelease(Message, frozen=True, tag=3):
     requesters: Since8[
         tuple[str, ...]
     ] = ()  # Of this and earlier refusals. Since `rules_version` 3.
+    dataset: Since8[str] = ""  # Set together with `requesters`.
 
 
 ClosedRelease = Saved | Redirect | RefusedRelease
@@ -277,7 +278,8 @@ class Archive:
     def put_refusal(self, release_id: bytes, release: RefusedRelease) -> None:
         fields = _omit_empty_end(*astuple(release.refusal))
         head = (RefusedRelease.__struct_config__.tag, fields, release.personal_refusals)
-        record = (*head, release.requesters) if release.requesters else _omit_empty_end(*head)
+        tail = (release.requesters, release.dataset)
+        record = (*head, *tail) if release.requesters else _omit_empty_end(*head)
         self._records.put(_RELEASE + release_id, encode(record))
 
     def list_refused_requesters(self, release_id: bytes) -> tuple[str, ...]:

@@ -46,6 +46,7 @@ class Delivery(msgspec.Struct, forbid_unknown_fields=True):
     ] = {}  # Those of `key_groups` that a cancellation frees.
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `admission.refusals`.
     deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
+    successor_id: Since8[bytes] = b""  # Of a recovered release, to which the abort redirects.
 
 
 class Senders(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,11 +2,11 @@
 
 import pytest
 
-from stickystats.coordinator.state.archive import RefusedRelease
-from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.coordinator.state.archive import Redirect
+from stickystats.coordinator.state.commands import CancelRelease, ProposeRoster
 from stickystats.protocol.messages import Commit
 from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.repair import assert_recovered, commit_without_document, finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 
@@ -57,14 +57,19 @@ def test_repair_recovers_only_the_last_of_two_successors(coordinator):
 
 
 def test_pending_request_ends_although_its_sites_still_have_the_attempt(coordinator):
-    old_id = commit_without_document(coordinator, lambda: coordinator.request_release(FIRST))
+    command = create_admit_command(ADMINISTRATOR, [FIRST], idempotency_key="key")
+    old_id = commit_without_document(coordinator, lambda: coordinator.submit(command).release_id)
     with coordinator.roll_back_on_exit(), pytest.MonkeyPatch.context() as patch:
         patch.setattr("stickystats.site.state.ledger.raise_floor", skip_call)
         patch.setattr("stickystats.site.commit.participant.Participant._unpin_rosters", skip_call)
         new_id, document = drop_last_site(coordinator, old_id)
     assert_recovered(coordinator, {old_id: None, new_id: document})
-    release = coordinator.machine.get_release(old_id)
-    assert isinstance(release, RefusedRelease) and new_id.hex() in release.refusal.detail
+    assert coordinator.machine.get_release(old_id) == Redirect(new_id)
+    coordinator.change_roster(*SITE_NAMES[:2])
+    refusal = coordinator.submit(CancelRelease(ADMINISTRATOR, old_id)).refusal
+    assert refusal.code == "already_decided"
+    assert coordinator.apply_command(command).release_id in (old_id, new_id)
+    assert_recovered(coordinator, {new_id: document})
 
 
 def test_release_is_recovered_if_its_successor_was_not_committed(coordinator):

@@ -86,13 +86,10 @@ def _withdraw_superseded_requests(machine: CoordinatorMachine, release: CopiedRe
     if machine.state.rules_version < 3 or not (numbers := set(release.decision.supersedes)):
         return
     release_id = release.origin.release_id
-    refusal = Refusal(
-        "unavailable",
-        f"the request was answered without a dropped site by release {release_id.hex()}, and the "
-        "coordinator's rollback lost the redirect; send it again",
-    )
+    refusal = Refusal("unavailable", f"release {release_id.hex()} has superseded the request")
     for request in list(machine.state.requests.values()):
         if request.attempt in numbers and request.release_id != release_id:
+            request.delivery.successor_id = release_id
             machine.admission.aborts.withdraw_request(request, refusal)
 
 

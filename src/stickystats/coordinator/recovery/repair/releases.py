@@ -89,6 +89,9 @@ class ReleaseCopier:
             yield from self._log_groups({key: copies})
         self._run.failed_sites |= reader.truncated_sites
         for old_id, new_id in reader.successors.release_ids.items():
+            request = self._state.requests.get(old_id)
+            if request is not None and request.delivery.successor_id:
+                continue
             if not isinstance(self._archive.get_release(old_id), Saved | Redirect):
                 self._run.add_notice(
                     f"release {old_id.hex()} no longer redirects to {new_id.hex()}; "

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.admission.refusals import (
 )
 from stickystats.coordinator.state.archive import (
     Archive,
+    Redirect,
 )
 from stickystats.coordinator.state.commands import (
     Readmit,
@@ -68,6 +69,9 @@ class Aborts:
             self.end_request(request, entry.refusal)
 
     def end_request(self, request: Request, refusal: Refusal) -> None:
+        if successor_id := request.delivery.successor_id:  # It is paid, so its keys stay bound.
+            self._archive.put_redirect(request.release_id, Redirect(successor_id))
+            return self._queue.remove_request(request)
         refusal = refusal if request.active_requesters else CANCELLED_REFUSAL
         if not request.is_decided:  # A client would otherwise resend it after a rollback.
             names = request.delivery.deferred_cancellations

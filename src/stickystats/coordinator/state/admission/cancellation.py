@@ -58,9 +58,14 @@ class Cancellations:
 
     def list_confirming_sites(self, release_id: bytes) -> Collection[str]:
         """Return the sites whose reports a request for the release awaits after a cold start."""
-        if (request := self._state.requests.get(release_id)) is None:
-            return list(self._state.sites)
-        return self._archive.get_network(request.network_snapshot_id).record.sites
+        state, archive = self._state, self._archive
+        if (request := state.requests.get(release_id)) is not None:
+            return archive.get_network(request.network_snapshot_id).record.sites
+        if not isinstance(release := archive.get_release(release_id), RefusedRelease):
+            return list(state.sites)
+        names = [release.dataset] if release.dataset else state.datasets  # Empty in older records.
+        rosters = [archive.get_roster(state.datasets[name].roster_id) for name in names]
+        return [site for site in state.sites if any(site in item.site_names for item in rosters)]
 
     def cancel_release(self, command: CancelRelease) -> None:
         """Raise `Refused` unless the analyst no longer has a pending request for the release."""
@@ -74,7 +79,7 @@ class Cancellations:
             if request.refusal.code == "unavailable" and self._state.rules_version >= 3:
                 self._cancel_aborted_request(release_id, request, analyst)
             return
-        if not isinstance(request, Request) or request.is_decided:
+        if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
             raise Refused("already_decided", DECIDED_DETAIL)
         analysts = {item.analyst for item in request.active_requesters}
         if analysts and not self._state.analysts[analyst].is_administrator:

@@ -82,8 +82,6 @@ class Gate:
             return None
         if dataset_name not in self._later_roster_ids:
             dataset, sites = self._state.datasets[dataset_name], self._list_members(dataset_name)
-            if not sites and dataset.proposed_roster_id is None:  # As a repair recovers it.
-                sites = list(self._state.sites)
             views = filter(None, (self._registry.get_view(site, dataset_name) for site in sites))
             pins = [view.roster_ids for view in views if dataset.roster_id not in view.roster_ids]
             self._later_roster_ids[dataset_name] = set().union(*pins) if pins else None

@@ -45,8 +45,9 @@ def refuse_request(
             *request.delivery.personal_refusals,
             *(item.analyst for item in request.requesters),
         ]
+    dataset = request.dataset if names else ""
     release = RefusedRelease(
-        refusal, request.delivery.personal_refusals, tuple(dict.fromkeys(names))
+        refusal, request.delivery.personal_refusals, tuple(dict.fromkeys(names)), dataset
     )
     archive.put_refusal(request.release_id, release)
     archive.clear_inherited_contexts(request.release_id)
