@@ -12,7 +12,7 @@ ignored both the current membership and the sites' draws.
 **Fix.** A cost that suffices for more sites suffices for fewer. An activation records the sizes of up to four larger
 earlier rosters (`registry/site_counts.py`). The API resolves a per-site margin for each, and for the current membership. It
 takes the form to which the key is bound, or the oldest release, or else each statistic's form with the fewest new draws.
-No identity changes, and admission needs no new check, because it never relates a cost to a margin.
+No identity changes. The guess that admission needs no new check was wrong; see `bug-margin-is-missed-at-return.md`.
 
 | Rejected by reading | Why |
 |---|---|
@@ -21,8 +21,7 @@ No identity changes, and admission needs no new check, because it never relates 
 | Use any drawn cost that is sufficient | A margin of 40 would get the draw of a margin of 20, which changes every request. |
 
 **What remains.** A pooled statistic is drawn again after a drop, because its masks and noise depend on the roster; the
-tester's script therefore still reports that charge. Drops under 0.7.0 are not recorded. If a request mixes costs, and
-another request later draws one of its statistics at the other cost, a repeat can get another free release.
+tester's script therefore still reports that charge. Drops under 0.7.0 are not recorded.
 
 **Test.** `tests/coordinator/api/test_margins_after_drops.py`. A test in `tests/integration/test_estimates.py` had expected
 the lower cost for a repeat; it now expects that for a new statistic, and no cost for the repeat.

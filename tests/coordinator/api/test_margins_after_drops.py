@@ -2,8 +2,12 @@
 
 import pytest
 
+from stickystats.coordinator.api.responses import Problem
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.registry.default_margin import get_default_margin
 from stickystats.privacy.amounts import parse_amount
+from tests.coordinator.api.test_missed_refusal import post_with_key
+from tests.coordinator.api.test_request_forms import request_estimate
 from tests.support.coordinator_log import DATASET, SITES, CoordinatorLog, build_admit_command
 
 ROTATING_SITE, OTHER_SITE, _ = SITES
@@ -11,9 +15,12 @@ EVERYBODY, ADULTS = {"margin": 30}, {"margin": 30, "where": "age > 17"}
 COSTS = {2: "0.005", 3: "0.0063"}  # Of that margin, by site count.
 
 
-def build_command(log, *statistics, key=None, **fields):
-    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | item for item in statistics]}
-    return build_admit_command(log, body | fields, key=key)
+def create_body(*statistics):
+    return {"dataset": DATASET, "statistics": [{"kind": "count"} | item for item in statistics]}
+
+
+def build_command(log, *statistics, key=None, on_job=None, **fields):
+    return build_admit_command(log, create_body(*statistics) | fields, key=key, on_job=on_job)
 
 
 def publish_counts(log, *statistics, **fields):
@@ -111,3 +118,61 @@ def test_pinned_repeat_finds_the_lower_cost_after_a_later_roster_change(standing
     release_id, _ = publish_counts(log, EVERYBODY)
     log.change_roster(SITES)
     assert publish_counts(log, EVERYBODY, snapshot=pin) == (release_id, 0)
+
+
+def test_margin_keeps_its_cost_if_a_site_returns_during_parsing(standing_log):
+    def add_site(_):
+        if standing_log.dataset.missing_sites:
+            standing_log.change_roster(SITES)
+
+    command = build_command(standing_log, EVERYBODY, on_job=add_site)
+    assert not standing_log.dataset.missing_sites
+    assert command.costs == (f"rho={COSTS[3]}",)
+
+
+@pytest.mark.parametrize("statistics", [[ADULTS], [EVERYBODY, ADULTS]])
+def test_log_rejects_a_cost_that_was_resolved_for_fewer_sites(standing_log, statistics):
+    publish_counts(log := standing_log, EVERYBODY)
+    approve_active_roster(log)
+    command = build_command(log, *statistics)
+    assert command.costs[-1] == f"rho={COSTS[2]}"
+    log.change_roster(SITES)
+    log.finish_roster_change()
+    assert log.submit_command(command).refusal.code == STALE_SCHEMA
+    assert build_command(log, *statistics).costs[-1] == f"rho={COSTS[3]}"
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_repeat_keeps_its_mixed_costs_after_a_draw_at_the_other_cost(log, key, is_saved):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    release_id = log.submit_command(build_command(log, EVERYBODY, ADULTS, key=key)).release_id
+    if is_saved:
+        log.publish_release(release_id)
+    publish_counts(log, {"rho": COSTS[2]})
+    log.restart_replica()
+    outcome = log.submit_command(build_command(log, EVERYBODY, ADULTS, key=key))
+    assert (outcome.refusal, outcome.release_id) == (None, release_id)
+
+
+def publish_on_earlier_snapshots(log, *statistics):
+    publish_counts(log, EVERYBODY)
+    drop_sites(log)
+    release_id, _ = publish_counts(log, *statistics)
+    for site in SITES[:2]:
+        log.rotate_snapshot(site, "s1")
+    return release_id
+
+
+@pytest.mark.parametrize("statistics", [[EVERYBODY], [EVERYBODY, ADULTS]])
+def test_estimate_names_the_earlier_release_at_a_higher_cost(log, statistics):
+    release_id = publish_on_earlier_snapshots(log, *statistics)
+    assert request_estimate(log, create_body(*statistics))["earlier"]["id"] == release_id.hex()
+
+
+def test_refusal_names_the_earlier_release_at_a_higher_cost(log):
+    release_id = publish_on_earlier_snapshots(log, EVERYBODY)
+    log.create_analyst("ada", "0")
+    with pytest.raises(Problem, match=release_id.hex()):
+        post_with_key(log, {"kind": "count"} | EVERYBODY, None)

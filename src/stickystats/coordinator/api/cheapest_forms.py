@@ -41,6 +41,22 @@ def find_repeated_form(
     return forms_by_order[min(forms_by_order)] if forms_by_order else None
 
 
+def merge_forms(sources: Sequence[ParsedBody]) -> ParsedBody:
+    """Take each statistic from the form at its index in `sources`."""
+    first = sources[0]
+    if all(source is first for source in sources):
+        return first
+    fields = {
+        name: tuple([getattr(item.canonical, name)[index] for index, item in enumerate(sources)])
+        for name in ("definitions", "statistic_ids", "costs", "axis_indexes")
+    }
+    merged = first.replace_canonical(replace(first.canonical, **fields))
+    if any(source.margin_site_counts for source in sources):
+        counts = [(item.margin_site_counts or (item.pooling.site_count,))[0] for item in sources]
+        merged.margin_site_counts = tuple(counts)
+    return merged
+
+
 class FormCombiner:
     def __init__(self, backend: Backend, queues: AnalystQueues) -> None:
         self._backend = backend
@@ -55,12 +71,7 @@ class FormCombiner:
         if not indexes:
             return forms[0]
         counts = [await self._count_new_draws(analyst, form, network_id, indexes) for form in forms]
-        sources = [forms[row.index(min(row))].canonical for row in zip(*counts, strict=True)]
-        fields = {
-            name: tuple([getattr(source, name)[index] for index, source in enumerate(sources)])
-            for name in ("definitions", "statistic_ids", "costs", "axis_indexes")
-        }
-        return forms[0].replace_canonical(replace(forms[0].canonical, **fields))
+        return merge_forms([forms[row.index(min(row))] for row in zip(*counts, strict=True)])
 
     async def _count_new_draws(
         self, analyst: str, parsed: ParsedBody, network_id: bytes, indexes: Sequence[int]

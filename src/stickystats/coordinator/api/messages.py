@@ -31,6 +31,9 @@ class ParsedBody(msgspec.Struct):
     pooling: Pooling
     canonical: CanonicalRequest
     latest_schema_version: int = 0  # Whose code declarations validated the body.
+    margin_site_counts: tuple[int, ...] = ()  # As in `Admit`.
+    # The request digests of the forms whose costs also answer the body's margins.
+    sufficient_digests: tuple[bytes, ...] = ()
     _release: tuple[bytes, bytes] = (b"", b"")  # The last network snapshot id, and the id on it.
     _request_digest: bytes = b""
 

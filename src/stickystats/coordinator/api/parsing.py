@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.cheapest_forms import FormCombiner, find_repeated_form
+from stickystats.coordinator.api.cheapest_forms import FormCombiner, find_repeated_form, merge_forms
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.requests import parse_id
@@ -167,7 +167,8 @@ class BodyParser:
             raise
         record = machine.archive.get_network(network_id).record
         version = record.schema_version if record.dataset == name else len(schemas)
-        cached = parsed
+        # Before any await, since `dataset` can get another roster than that of `record`.
+        site_counts, cached = list_site_counts(machine.archive, dataset, record), parsed
 
         async def parse_body(
             mechanism: PooledMechanism | None, site_count: int = record.context[1]
@@ -194,7 +195,9 @@ class BodyParser:
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
             if record.dataset == name:
-                parsed = await self._select_form(target, parsed, network_id, parse_body)
+                parsed = await self._select_form(
+                    target, parsed, network_id, site_counts, parse_body
+                )
         request.selected_body, canonical = parsed, parsed.canonical
         if canonical.size_error and not isinstance(
             self._backend.machine.archive.get_release(parsed.get_release_id(network_id)), Saved
@@ -224,6 +227,7 @@ class BodyParser:
             protocol_version=canonical.protocol_version,
             inherited_release_count=inherited_release_count,
             site_event_count=site_event_count if parsed.is_pooled else None,
+            margin_site_counts=parsed.margin_site_counts,
         )
         return await self._add_restrictions(caller, command, parsed, network_id), parsed
 
@@ -232,16 +236,13 @@ class BodyParser:
         target: Admit,
         parsed: ParsedBody,
         network_id: bytes,
+        site_counts: list[int],
         parse_body: Callable[[None, int], Awaitable[ParsedBody]],
     ) -> ParsedBody:
         """Select the order of each statistic's axes, and the site count of its margin."""
-        machine, analyst = self._backend.machine, target.analyst
-        site_counts = [parsed.pooling.site_count]
-        if parsed.canonical.has_margin and not parsed.is_pooled:
-            record = machine.archive.get_network(network_id).record
-            dataset = machine.state.datasets[parsed.dataset]
-            site_counts = list_site_counts(machine.archive, dataset, record)
-        forms = []
+        analyst, forms = target.analyst, {}
+        if parsed.is_pooled or not parsed.canonical.has_margin:
+            site_counts = [parsed.pooling.site_count]
         for site_count in site_counts:
             form = parsed
             if site_count != parsed.pooling.site_count:
@@ -249,11 +250,26 @@ class BodyParser:
                     form = parsed.replace_canonical((await parse_body(None, site_count)).canonical)
                 except InvalidRequest:
                     continue  # No cost gives that many sites the margin.
-            forms.append(await self._axis_orders.select_form(analyst, form, network_id))
+            form = await self._axis_orders.select_form(analyst, form, network_id)
+            if site_count != parsed.pooling.site_count:
+                counts = (site_count,) * len(form.canonical.definitions)
+                form = replace(form, margin_site_counts=counts)
+            forms[site_count] = form
+        unmixed_forms, machine = list(forms.values()), self._backend.machine
         if len(forms) == 1:
-            return forms[0]
-        repeated = find_repeated_form(self._backend.machine, target, forms, network_id)
-        return repeated or await self._combiner.combine_forms(analyst, forms, network_id)
+            return unmixed_forms[0]
+        source_digest = get_source_digest(parsed.canonical.source)
+        candidates = unmixed_forms + [
+            merge_forms([forms[count] for count in counts])
+            for counts in machine.archive.list_mixed_counts(parsed.dataset, source_digest)
+            if forms.keys() >= set(counts)
+        ]
+        selected = find_repeated_form(machine, target, candidates, network_id)
+        selected = selected or await self._combiner.combine_forms(
+            analyst, unmixed_forms, network_id
+        )
+        digests = tuple([form.get_request_digest() for form in candidates])
+        return replace(selected, sufficient_digests=digests)
 
     async def _add_restrictions(
         self, caller: Caller, command: Admit, parsed: ParsedBody, network_id: bytes

@@ -26,6 +26,10 @@ _STATUS_BY_CODE = {
 }
 
 
+def get_http_status(code: str) -> int:
+    return _STATUS_BY_CODE.get(code, 409)
+
+
 class Problem(Exception):
     """An error response. `detail` names the cause; `sites` names the sites that refused."""
 
@@ -72,7 +76,7 @@ def create_json_response(
 
 
 def create_problem_response(problem: Problem, status: int | None = None) -> ApiResponse:
-    status = status or _STATUS_BY_CODE.get(problem.code, 409)
+    status = status or get_http_status(problem.code)
     fields: outcomes.Problem = {
         "type": "about:blank",
         "title": HTTPStatus(status).phrase,

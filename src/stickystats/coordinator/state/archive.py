@@ -37,7 +37,7 @@ _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
-_EQUAL_ROSTERS, _EARLIER_SITE_COUNTS = b"E", b"M"
+_EQUAL_ROSTERS, _EARLIER_SITE_COUNTS, _MIXED_COUNTS = b"E", b"M", b"m"
 _ABORTED_KEYS = b"F"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
@@ -233,6 +233,16 @@ class Archive:
 
     def put_earlier_site_counts(self, roster_id: bytes, site_counts: list[int]) -> None:
         self._records.put(_EARLIER_SITE_COUNTS + roster_id, encode(site_counts))
+
+    def list_mixed_counts(self, dataset: str, source_digest: bytes) -> list[tuple[int, ...]]:
+        """Return the body's `Admit.margin_site_counts` that have several values, newest first."""
+        record = self._records.get(_MIXED_COUNTS + source_digest + dataset.encode())
+        return msgspec.msgpack.decode(record, type=list[tuple[int, ...]]) if record else []
+
+    def put_mixed_counts(
+        self, dataset: str, source_digest: bytes, combinations: list[tuple[int, ...]]
+    ) -> None:
+        self._records.put(_MIXED_COUNTS + source_digest + dataset.encode(), encode(combinations))
 
     def find_network(self, network_snapshot_id: bytes) -> Network | None:
         try:

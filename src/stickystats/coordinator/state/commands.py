@@ -68,6 +68,9 @@ class Admit(Message, frozen=True, tag=1):
     # Set if the API selected `network_snapshot_id` as an equivalent of the requested one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
     lookup_network_id: Since8[bytes | None] = None
+    # Per definition, for which its margin was resolved. Empty if all equal `site_count`, as they do
+    # before `rules_version` 3. See `registry.site_counts`.
+    margin_site_counts: Since8[tuple[int, ...]] = ()
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):

@@ -33,7 +33,10 @@ from stickystats.coordinator.server.summaries import (
 )
 from stickystats.coordinator.state.accounting.ledger import Demand
 from stickystats.coordinator.state.admission.question_index import get_question_key
-from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
+from stickystats.coordinator.state.admission.saved_release_lookup import (
+    find_earlier_release,
+    select_newest_release,
+)
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import Admit, RecordEquivalentNetwork
 from stickystats.coordinator.state.drops.redirects import follow_source
@@ -167,6 +170,7 @@ def create_estimate(
     statistic_ids: Sequence[bytes],
     forecasts: Sequence[Forecast],
     site_refusals: Mapping[str, Refusal],
+    sufficient_digests: Sequence[bytes] = (),
 ) -> bodies.Estimate:
     """Changes nothing. `site_refusals` are those that admission does not foresee."""
     admission, network_id = machine.admission, machine.admission.checks.resolve_network(command)
@@ -194,6 +198,7 @@ def create_estimate(
         refusals = []
         if not isinstance(release, Saved):
             earlier = find_earlier_release(machine.state, machine.archive, request)
+            earlier = select_newest_release(machine.archive, earlier, sufficient_digests)
             demand = admission.ledger.get_demand(request)
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
@@ -278,7 +283,8 @@ class EstimateHandlers:
                 command, machine.admission.checks.resolve_network(command)
             ):
                 estimate = create_estimate(
-                    machine, command, canonical.statistic_ids, forecasts, site_refusals
+                    *(machine, command, canonical.statistic_ids, forecasts, site_refusals),
+                    parsed.sufficient_digests,
                 )
                 estimate["more_precise"] = await self._find_precise_answer(
                     caller.name, canonical, bytes.fromhex(estimate["snapshot"]), estimate["saved"]

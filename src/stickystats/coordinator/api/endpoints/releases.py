@@ -27,11 +27,17 @@ from stickystats.coordinator.api.requests import (
     get_wait_s,
     parse_id,
 )
-from stickystats.coordinator.api.responses import Problem, convert_refusal, create_json_response
+from stickystats.coordinator.api.responses import (
+    Problem,
+    convert_refusal,
+    create_json_response,
+    get_http_status,
+)
 from stickystats.coordinator.api.waiting import WaitingSites
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.idempotency import check_idempotency_key
 from stickystats.coordinator.state.admission.refusals import find_missed_refusal, select_refusal
+from stickystats.coordinator.state.admission.saved_release_lookup import select_newest_release
 from stickystats.coordinator.state.archive import (
     Redirect,
     RefusedRelease,
@@ -326,8 +332,12 @@ class ReleaseHandlers:
             outcome = await self._backend.submit_command(command, call)
         if outcome.refusal is None:
             return outcome.release_id
-        if outcome.refusal.code != STALE_SCHEMA:
-            raise convert_refusal(outcome.refusal)
+        if (refusal := outcome.refusal).code != STALE_SCHEMA:
+            if get_http_status(refusal.code) == 409 and refusal.code != "idempotency_conflict":
+                archive, digests = self._backend.machine.archive, parsed.sufficient_digests
+                earlier = select_newest_release(archive, refusal.earlier, digests)
+                refusal = replace(refusal, earlier=earlier)
+            raise convert_refusal(refusal)
         await self._wait_for_supersession(command.dataset)
         return None
 

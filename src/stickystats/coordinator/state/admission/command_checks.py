@@ -92,6 +92,8 @@ class CommandChecks:
             return False
         if self._lacks_restrictions(command, network_snapshot_id):
             return True
+        if any(count < len(record.sites) for count in command.margin_site_counts):
+            return True
         context = (command.schema_version, command.site_count or record.context[1])
         if context == record.context:
             return self._has_stale_mechanism(command, network_snapshot_id)

@@ -36,6 +36,7 @@ from stickystats.coordinator.state.model import (
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
+from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
 from stickystats.coordinator.state.request_parts import QuotaReservation, RequestForm
 from stickystats.coordinator.state.transitions import Event, must_wait
 from stickystats.privacy.amounts import parse_cost
@@ -118,6 +119,7 @@ class Admission:
                 return release_id  # It is refused, so it binds no key.
             if new_key is not None:
                 key_group = self.cancellations.assign_key_group(request, command.analyst)
+        record_mixed_counts(self._archive, command)
         if new_key is not None:
             record = IdempotencyRecord(new_key[1], network_id, key_group)
             self._archive.put_idempotency(new_key[0], record)

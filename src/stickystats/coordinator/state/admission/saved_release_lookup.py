@@ -1,7 +1,10 @@
 """Finds the saved answer to a request on another network snapshot. Reading that is free."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.admission.idempotency import get_request_digest
 from stickystats.coordinator.state.admission.question_index import index_answer
 from stickystats.coordinator.state.archive import Archive, Saved
 from stickystats.coordinator.state.model import CoordinatorState, Request
@@ -63,6 +66,19 @@ def find_earlier_release(
     return None
 
 
+def select_newest_release(
+    archive: Archive, earlier: tuple[bytes, bytes] | None, request_digests: Sequence[bytes]
+) -> tuple[bytes, bytes] | None:
+    """Return the newest of `earlier` and the latest releases of those per-site requests."""
+    if not request_digests:
+        return earlier
+    ids_by_number = {}
+    for ids in filter(None, [earlier, *map(archive.get_latest_release, request_digests)]):
+        if isinstance(release := archive.get_release(ids[0]), Saved):
+            ids_by_number[release.number] = ids
+    return ids_by_number[max(ids_by_number)] if ids_by_number else earlier
+
+
 def add_earlier_release(
     state: CoordinatorState, archive: Archive, request: Request, refusal: Refusal
 ) -> Refusal:
@@ -74,4 +90,4 @@ def add_earlier_release(
 def _get_request_key(dataset: str, definitions: tuple[bytes, ...]) -> bytes:
     if read_mechanism(definitions[0]):
         return hash_fields("pooled request", dataset.encode(), *map(remove_mechanism, definitions))
-    return hash_fields("request", dataset.encode(), *definitions)
+    return get_request_digest(dataset, definitions)

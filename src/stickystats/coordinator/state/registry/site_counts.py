@@ -5,10 +5,12 @@ still answer a margin, and only a statistic without draws gets the cost of the s
 """
 
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
+from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Dataset
 
 # Each costs a request with margins one more canonicalization. A change needs a new `rules_version`.
 MAX_EARLIER_SITE_COUNTS = 4
+MAX_MIXED_COUNTS = 16  # Combinations per body and dataset. A change needs a new `rules_version`.
 
 
 def record_site_counts(archive: Archive, previous_id: bytes, roster_id: bytes) -> None:
@@ -17,6 +19,14 @@ def record_site_counts(archive: Archive, previous_id: bytes, roster_id: bytes) -
     counts = dict.fromkeys([len(previous.members), *archive.list_earlier_site_counts(previous_id)])
     if larger_counts := [count for count in counts if count > len(roster.members)]:
         archive.put_earlier_site_counts(roster_id, larger_counts[:MAX_EARLIER_SITE_COUNTS])
+
+
+def record_mixed_counts(archive: Archive, command: Admit) -> None:
+    """Record a combination of site counts, since it depends on the ledger, which later changes."""
+    if len(set(counts := command.margin_site_counts)) > 1:
+        key = (command.dataset, command.source_digest)
+        combinations = list(dict.fromkeys([counts, *archive.list_mixed_counts(*key)]))
+        archive.put_mixed_counts(*key, combinations[:MAX_MIXED_COUNTS])
 
 
 def list_site_counts(archive: Archive, dataset: Dataset, record: NetworkRecord) -> list[int]:
