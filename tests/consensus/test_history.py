@@ -219,15 +219,45 @@ def test_second_old_disk_is_replaced_after_an_old_disk_won_the_first_election(se
     return_old_disk(cluster, late_disks)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any term gap counts as a later quorum override"
-)
-def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restore():
-    cluster, early_disks, _ = create_lost_history(0, 0, 1)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("restarts_replicas", [False, True])
+def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restore(
+    seed, restarts_replicas
+):
+    cluster, early_disks, _ = create_lost_history(seed, 0, 1)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
     commit_commands(cluster, b"abandoned", 5)
     late_disks = copy_disks(cluster)
     cluster._leaders.clear()  # Old copies of every disk repeat terms.
     roll_back_group(cluster, early_disks, 10, is_backup=False)
     commit_commands(cluster, b"new", 5)
+    for name in cluster.nodes if restarts_replicas else ():
+        cluster.restart(name)
+        cluster.settle()
     return_old_disk(cluster, late_disks)
+
+
+@pytest.mark.parametrize("has_trailer", [True, False])
+def test_restarted_replica_discards_its_entries_for_a_later_override(has_trailer):
+    cluster = start_group()
+    commit_commands(cluster, b"kept", 10)
+    early_disks = copy_disks(cluster)
+    commit_commands(cluster, b"lost", 5)
+    cluster.crash("a")
+    node = cluster.nodes["a"]
+    if not has_trailer:  # As version 0.7.0 writes it.
+        node.disk.witness = node.disk.witness[:-12]
+    for name in "bc":
+        mount_disk(cluster, name, early_disks[name])
+    del cluster.history[10:]
+    cluster.run_for(5000)
+    cluster.allows_divergence = True
+    for name in "bc":
+        cluster.start(name, overrides_quorum=True)
+    commit_commands(cluster, b"new", 5)
+    cluster.start("a")
+    assert node.replica.is_trusted
+    assert bool(node.raft.history.first_boot_time_us) == has_trailer
+    cluster.run_for(5000)
+    cluster.settle()
+    assert node.replica.application.get_commands() == [command for command, _ in cluster.history]

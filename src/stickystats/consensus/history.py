@@ -27,8 +27,9 @@ class Restore(NamedTuple):
 
 
 class HistoryGuard:
-    def __init__(self, raft: "Raft") -> None:
+    def __init__(self, raft: "Raft", first_boot_time_us: int) -> None:
         self._raft = raft
+        self.first_boot_time_us = first_boot_time_us  # See `Recovery`.
         self.restore: Restore | None = None  # Until an entry after the backup is committed.
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
 
@@ -85,9 +86,13 @@ class HistoryGuard:
 
         Counterexample: as in `get_campaign_term`, after old copies of every disk were mounted. The
         group cannot tell that from a reboot, so it reuses terms.
+
+        An override's term is its Unix time. If that precedes `first_boot_time_us`, this replica has
+        joined a quorum since then, so the leader's history is the abandoned one.
         """
         raft = self._raft
-        if not raft.is_trusted or raft.term - self._get_commit_term() > MIN_TERM_GAP:
+        has_term_gap = raft.term - self._get_commit_term() > MIN_TERM_GAP
+        if not raft.is_trusted or (has_term_gap and raft.term >= self.first_boot_time_us):
             raise error
         logger.error("%s; not following %s, whose disk has another history", error, leader_name)
         self.rejected_terms[leader_name] = raft.term

@@ -96,7 +96,7 @@ class Raft:
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
         self.election = Election(self)
-        self.history = HistoryGuard(self)
+        self.history = HistoryGuard(self, recovery.first_boot_time_us)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
 
