@@ -8,6 +8,7 @@ that depend on chance, besides those that the product caused in the [fault run](
 | `test_decoder_raises_only_its_declared_errors[entry]` | Its strategy passed positional arguments to a struct that takes only keywords. One of about 60 entry types has one, so 100 examples rarely reach it. Hypothesis draws constants from the source, so any edit changes the examples, even with a fixed seed. | Keyword arguments |
 | `test_chart_is_grouped_by_either_axis_and_exported`, in both browsers | It took every SVG line that starts with "ward " for a heading. The caption ends with "by sex and ward (rho=0.001)", and wraps at a width that follows the noisy counts. | It selects the bold lines. |
 | The fault runs, with `ConfigError` for a `node.toml` | Starting one replica listed every group's files, while the fault `lose_location` deleted a coordinator replica's directory. | It lists only its own group. |
+| `test_upgrade_under_load_and_faults_fails_no_request`, with `site_policy` | Its own steward raised `max_colluding` from 0 to 1 while a pooled request was in progress. The refusal is correct, and the promise checker found its cause, but the test allowed no refusal by a steward. | It accepts that one refusal, if the record shows that site's change during the request. |
 
 These were found by reading, and were not seen to fail:
 

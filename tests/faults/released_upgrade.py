@@ -27,8 +27,10 @@ from stickystats.steward import operations
 from stickystats.steward.client import StewardClient
 from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
 from tests.faults import analysts, events, stewards
+from tests.faults.history import History
 from tests.faults.injector import RECOVERY_TIMEOUT_S, Injector
-from tests.faults.record import Call
+from tests.faults.pooled_checks import is_threshold_refusal
+from tests.faults.record import Call, read_record
 from tests.faults.recorder import Options, Recorder
 from tests.faults.rolling_upgrade import (
     FAULT_NAMES,
@@ -152,6 +154,18 @@ class ReleasedUpgrade:
         )
 
 
+def list_unprovoked_failures(record_directory: Path) -> list[Call]:
+    """The scenario's stewards raise `max_colluding`, which refuses a pooled request in progress."""
+    history = History(read_record(record_directory))
+
+    def is_provoked(call: Call) -> bool:
+        sites = call.fields.get("sites") if call.fields.get("code") == "site_policy" else None
+        start_s = min((post.start_s for post in history.get_posts(call)), default=call.start_s)
+        return bool(sites) and all(is_threshold_refusal(history, call, x, start_s) for x in sites)
+
+    return [call for call in list_failed_calls(record_directory) if not is_provoked(call)]
+
+
 def run_released_upgrade(
     directory: Path, old_interpreter: Path, order: str, seed=1, site_count=2, rate_per_s=5.0
 ) -> bool:
@@ -181,7 +195,7 @@ def run_released_upgrade(
         record_disks(network, groups, directory)
         check_decoding(network)
         assert not (records := network.get_logged_exceptions()), records
-    return report_failures(directory, list_failed_calls)
+    return report_failures(directory, list_unprovoked_failures)
 
 
 def main() -> bool:
