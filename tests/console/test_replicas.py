@@ -120,6 +120,8 @@ def test_page_learns_of_replicas_that_were_unknown_when_it_loaded(page, network)
     for path in network.directory.glob("coordinator/*/*/replica-origins.json"):
         path.unlink()
     script = 'async () => (await import("/console/api/replicas.js")).getOrigins().length'
+    # Its retries could reach a replica that has not yet learned the origin deleted above.
+    page.route("**/v1/sign-on", lambda route: route.fulfill(json={"is_enabled": False}))
     try:
         start_replicas(network, first_name)
         page.goto(network.url)

@@ -37,6 +37,7 @@ def run_front_end(
 class _FrontEnd:
     def __init__(self) -> None:
         self._directive = Directive("serving", [])
+        self._has_directive = asyncio.Event()
         self._samples: list[ResponseSample] = []
         self._response_numbers = itertools.count()
         self._should_retire = asyncio.Event()
@@ -57,10 +58,15 @@ class _FrontEnd:
         application.add_routes(extra_routes)
         application.on_response_prepare.append(self._limit_keepalive)
         allow_replica_origins(application, lambda: self._directive.origins)
+
+        async def serve_connections() -> None:
+            await self._has_directive.wait()  # Without its origins, other replicas' pages fail.
+            await serve_application(application, config, sockets[1:], self._should_retire)
+
         coroutines = (
             is_orphaned.wait(),
             self._send_reports(replica),
-            serve_application(application, config, sockets[1:], self._should_retire),
+            serve_connections(),
             clear_idle_caches([forwarder.bodies.cache]),
             trim_heap_periodically(),
         )
@@ -76,6 +82,7 @@ class _FrontEnd:
             report = Report(cpu_share, self._samples.copy())
             self._samples.clear()
             self._directive = await replica.send_report(report)
+            self._has_directive.set()
             if self._directive.mode == "retiring":
                 self._should_retire.set()
             await asyncio.sleep(REPORT_INTERVAL_S)
