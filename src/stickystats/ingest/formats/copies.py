@@ -67,7 +67,7 @@ def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | Non
         if originals.setdefault(stem, file) != file:
             return (
                 f"{originals[stem]} and {file} look like copies, and both belong to the table "
-                f"{table_name}; remove one, or if they are two parts, number them"
+                f"{table_name}; remove one, or if they are two parts, name them part1 and part2"
             )
     return None
 
