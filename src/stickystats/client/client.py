@@ -32,6 +32,7 @@ from stickystats.client.errors import (
     ClientError,
     ConfigurationError,
     InvalidRequest,
+    NotFound,
     RateLimited,
     ReleasePending,
     RolledBack,
@@ -481,6 +482,7 @@ class Client:
         code_warnings: list[str] = []
         view_query = "" if self.view == FULL_VIEW else f"&view={self.view}"
         first_request = (method, path, body, headers)
+        lost_ids: set[str] = set()
         while True:
             now_s = time.monotonic()
             wait_s = max(0.0, min(wait_s, deadline_s - now_s))
@@ -499,6 +501,13 @@ class Client:
                 method, path, body, headers = first_request
                 if method == "GET":
                     raise
+                pending = None
+                continue
+            except NotFound:  # A rollback leaves no record of a request that no site received.
+                method, path, body, headers = first_request
+                if method == "GET" or pending is None or pending.id in lost_ids:
+                    raise
+                lost_ids.add(pending.id)
                 pending = None
                 continue
             except (Unavailable, RateLimited) as error:

@@ -1,0 +1,30 @@
+"""A rollback loses a pending request that no site has received."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from stickystats.client.client import Client
+from stickystats.client.errors import NotFound, Unauthenticated
+
+PENDING = Mock(status=202, headers={}, body=b'{"id": "%s", "waiting_for": []}' % (b"a" * 64))
+
+
+@pytest.mark.parametrize(
+    ("responses", "expected_methods"),
+    [
+        ([PENDING, NotFound, Unauthenticated], ["POST", "GET", "POST"]),
+        ([PENDING, NotFound, PENDING, NotFound], ["POST", "GET", "POST", "GET"]),
+        ([NotFound], ["POST"]),
+    ],
+)
+def test_lost_request_is_sent_again_once_with_its_key(monkeypatch, responses, expected_methods):
+    send_request = Mock(side_effect=[x if x is PENDING else x("error") for x in responses])
+    with Client(["http://127.0.0.1:1"], "token") as client:
+        monkeypatch.setattr(client._pool, "send_request", send_request)
+        with pytest.raises(responses[-1]):
+            client.release("patients", [{"kind": "count", "rho": "0.01"}], idempotency_key="key")
+    calls = send_request.call_args_list
+    assert [call.args[0] for call in calls] == expected_methods
+    assert all(call.args[2] == calls[0].args[2] for call in calls if call.args[0] == "POST")
+    assert all("key" in call.kwargs["headers"].values() for call in calls[::2])
