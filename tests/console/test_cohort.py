@@ -62,10 +62,13 @@ def type_concept(page, text, name):
     expect(page.locator("input[type=search]:focus")).to_be_visible()
     page.keyboard.type(text)
     expect(get_button(page, f"Add {name}")).to_be_visible()
+    page.keyboard.press("ArrowDown")
+    # The results may be those of a prefix. The focus moves when the last search has ended.
+    expect(page.locator(".concepts li button:focus")).to_be_visible()
     for _ in range(page.locator(".concepts li").count()):
-        page.keyboard.press("ArrowDown")
         if page.evaluate("document.activeElement.ariaLabel") == f"Add {name}":
             break
+        page.keyboard.press("ArrowDown")
     page.keyboard.press("Enter")
     expect(page.get_by_text(f"Added {name}.")).to_be_visible()
 
