@@ -10,6 +10,7 @@ that depend on chance, besides those that the product caused in the [fault run](
 | The fault runs, with `ConfigError` for a `node.toml` | Starting one replica listed every group's files, while the fault `lose_location` deleted a coordinator replica's directory. | It lists only its own group. |
 | `test_upgrade_under_load_and_faults_fails_no_request`, with `site_policy` | Its own steward raised `max_colluding` from 0 to 1 while a pooled request was in progress. The refusal is correct, and the promise checker found its cause, but the test allowed no refusal by a steward. | It accepts that one refusal, if the record shows that site's change during the request. |
 | `test_study_with_an_outcome_by_keyboard_and_without_codes`, at a load average of 110 | By the code and the page's snapshot: a pause of 150 ms between keys shows a prefix's results. The arrow key waits for the last search, so Enter arrived while the field still had the focus. | It waits until a result has the focus. |
+| `test_steps_include_or_exclude_and_state_what_happens_to_nulls`, in Firefox | A click on **Add step** added none. Probably the previous error message disappeared and moved the button during the click; this was not reproduced. | It presses Enter on the button. |
 
 These were found by reading, and were not seen to fail:
 
