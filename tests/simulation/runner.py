@@ -31,6 +31,8 @@ from tests.simulation.simulation import Simulation
 SLICE_LIMITS = {"MIN_DELEGATED_LOAD": 0, "SITES_PER_SLICE": 2}
 PART_LIMITS = {"SIGNATURES_PER_PART": 4}
 SWEEP_LIMITS = {"SWEEP_STEP_REQUESTS": 1}
+DELEGATE_SOME_CALLS = {"MAX_UNLOADED_REQUEST_COUNT": 0, "DELEGATION_COST_MS": 0}
+DELEGATE_ALL_CALLS = {"MAX_UNLOADED_REQUEST_COUNT": 0, "DELEGATION_COST_MS": -1e9}
 COPY_LIMITS = {"LOCAL_ROUND_TRIP_MS": 0}
 DOCUMENT_LIMITS = {"PART_BYTES": 150, "MAX_PUBLISHED_BYTES": 300}
 # Each boot and each replayed entry derives the same public keys.
@@ -71,8 +73,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
     with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
         for seed in seeds:
             try:
-                # No workload reaches the production rate, so some seeds delegate all or some calls.
-                rate_per_s = (delegation.LOCAL_STATISTICS_PER_S, 2, 0)[seed % 3]
+                delegation_limits = ({}, DELEGATE_SOME_CALLS, DELEGATE_ALL_CALLS)[seed % 3]
                 is_swarm = preset == "swarm"
                 queries = (
                     PACKED_WORKLOAD if is_swarm and seed % 13 == 1 else analysts.WORKLOAD_QUERIES
@@ -82,7 +83,7 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     patch.object(analysts, "WORKLOAD_QUERIES", queries),
                     patch.dict(vars(administration), MEMOIZED_FUNCTIONS),
                     patch.dict(vars(publisher), DOCUMENT_LIMITS if has_parts else {}),
-                    patch.object(delegation, "LOCAL_STATISTICS_PER_S", rate_per_s),
+                    patch.dict(vars(delegation), delegation_limits),
                     patch.dict(vars(followers), SLICE_LIMITS if seed % 4 == 1 else {}),
                     patch.dict(vars(open_requests), SWEEP_LIMITS if seed % 7 < 3 else {}),
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),

@@ -4,6 +4,7 @@ from stickystats.site.commit.votes import delegation
 from tests.simulation.fixtures import EVENT_QUERIES, SCALED_QUERIES
 from tests.simulation.groups import SiteGroup
 from tests.simulation.profile import PRESETS
+from tests.simulation.runner import DELEGATE_ALL_CALLS
 from tests.simulation.test_wan import HEALTHY_WAIT_MS, delay_jobs
 from tests.simulation.wan import WanSimulation
 
@@ -30,7 +31,8 @@ def test_releases_that_arrive_together_do_not_wait_for_the_longest_delay(monkeyp
 
 
 def test_busy_leader_does_not_delegate_a_delay_that_outlasts_its_timeout(monkeypatch):
-    monkeypatch.setattr(delegation, "LOCAL_STATISTICS_PER_S", 0)
+    for name, value in DELEGATE_ALL_CALLS.items():
+        monkeypatch.setattr(delegation, name, value)
     world = create_world(monkeypatch)
     delay_jobs(monkeypatch, DELAY_MS)
     assert DELAY_MS < world.time_releases(EVENT_QUERIES[:1])[0] < DELAY_MS + 2 * HEALTHY_WAIT_MS

@@ -1,7 +1,10 @@
 """A prepare that a follower drafts has the outcome that the leader alone would give it."""
 
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
+from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
@@ -14,6 +17,7 @@ from stickystats.site.state.commands import SetBudget, UpdatePolicy
 from tests.simulation.attempt_calls import Commit, Vote, join_calls
 from tests.simulation.direct import HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_publish_command
+from tests.simulation.runner import DELEGATE_ALL_CALLS
 from tests.support.ages import create_new_count, get_settled_budgets
 from tests.support.network import wait_until
 
@@ -46,7 +50,8 @@ class Replica(HonestSite):
 
 @pytest.fixture
 def leader(monkeypatch):
-    monkeypatch.setattr(delegation, "LOCAL_STATISTICS_PER_S", 0)
+    for name, value in DELEGATE_ALL_CALLS.items():
+        monkeypatch.setattr(delegation, name, value)
     return Replica()
 
 
@@ -134,16 +139,68 @@ def test_leader_takes_a_call_back_and_ignores_its_late_drafts(leader, follower, 
     assert len(leader.log) == entry_count
 
 
-def test_only_calls_above_the_local_rate_go_to_followers_that_are_not_slow(monkeypatch):
-    monkeypatch.setattr(delegation, "LOCAL_STATISTICS_PER_S", 1 / delegation.LOCAL_BURST_S)
+def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=()):
+    """Return how many of 400 calls each replica gets. Each replica runs one call at a time."""
+    group = Replica()
+    group.slow_names.update(slow_names)
+    delegator = delegation.Delegator(group, b"nonce")
+    request = SimpleNamespace(definitions=[b"{}"])
+    call = SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
+    counts, idle_times_ms, end_times_ms = Counter(), Counter(), {}
+    for index in range(400):
+        now_ms, call_id = index * interval_ms, index.to_bytes(2)
+        for other_id, end_ms in sorted(end_times_ms.items(), key=itemgetter(1)):
+            if end_ms <= now_ms:
+                delegator.finish_call(other_id, end_times_ms.pop(other_id))
+        group.outbox.clear()
+        delegator.delegate_call(call_id, call, b"", 0, now_ms, lambda _: None)
+        name = group.outbox[0][0] if group.outbox else "leader"
+        counts[name] += 1
+        start_ms = max(idle_times_ms[name], now_ms)
+        idle_times_ms[name] = end_times_ms[call_id] = start_ms + get_duration_ms(name, now_ms)
+    return counts
+
+
+def test_leader_keeps_calls_that_it_finishes_quickly():
+    assert count_calls(lambda name, _: 25 if name == "leader" else 1, 40) == {"leader": 400}
+
+
+def test_leader_keeps_single_requests_that_do_not_overlap():
+    assert count_calls(lambda *_: 500, 600, request_count=1) == {"leader": 400}
+
+
+@pytest.mark.parametrize("fast_name", Replica.peer_names)
+def test_calls_go_to_the_fastest_replica_before_any_queue_forms(fast_name):
+    counts = count_calls(lambda name, _: 20 if name == fast_name else 90, 100)
+    assert counts[fast_name] > 320
+
+
+def test_overload_is_divided_in_proportion_to_speed():
+    durations_ms = {"leader": 80, "first": 40, "second": 20}
+    counts = count_calls(lambda name, _: durations_ms[name], 11)
+    busy_times_ms = [counts[name] * duration_ms for name, duration_ms in durations_ms.items()]
+    assert max(busy_times_ms) < 1.2 * min(busy_times_ms)
+
+
+def test_simultaneous_calls_are_divided_without_a_measurement():
+    assert min(count_calls(lambda *_: 50, 0).values()) >= 133
+
+
+def test_calls_return_to_a_leader_that_has_recovered():
+    counts = count_calls(lambda name, now_ms: 90 if name == "leader" and now_ms < 4000 else 10, 100)
+    assert 330 < counts["leader"] < 390
+
+
+def test_follower_that_consensus_finds_slow_gets_no_call():
+    assert count_calls(lambda *_: 50, 10, slow_names={"first"}).keys() == {"leader", "second"}
+
+
+def test_answered_calls_leave_no_queue_at_the_leader():
     leader = Replica()
     leader.outbox.clear()
-    assert leader.send_calls(*PREPARES[:3]) == [Vote(0, None)]
-    leader.flush(elapsed_ms=1000)
-    assert leader.send_calls(PREPARES[3]) == [Vote(3, None)]
-    leader.slow_names.add("first")
-    assert leader.send_calls(PREPARES[4]) == [Vote(1, None)]
-    assert [name for name, _ in leader.outbox] == ["first", "second", "second"]
+    for index, prepare in enumerate(PREPARES[:5]):
+        assert leader.send_calls(prepare) == [Vote(index, None)]
+    assert leader.outbox == []
 
 
 def test_follower_skips_a_job_that_could_not_end_before_the_timeout(leader, follower):

@@ -186,8 +186,8 @@ class Responder:
         time_ms = self._get_time_ms()
         if isinstance(body, Prepare):
             callback = partial(self._start_jobs, pending, body)
-            self.delegator.delegate_call(body, encoded_body, time_ms, self.now_ms, callback)
-            return
+            arguments = (pending.call_id, body, encoded_body, time_ms, self.now_ms, callback)
+            return self.delegator.delegate_call(*arguments)
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
@@ -212,6 +212,7 @@ class Responder:
             self._log_call(pending)
 
     def _log_call(self, pending: _PendingCall) -> None:
+        self.delegator.finish_call(pending.call_id, self.now_ms)
         if entries := tuple(step for step in pending.steps if isinstance(step, AnyAttemptEntry)):
             pending.is_proposed = True
             if pending.is_repeat:

@@ -1,15 +1,16 @@
-"""Moves the validation, the scan and the noise of a prepare from a busy leader to a follower.
+"""Gives the validation, the scan and the noise of a prepare to the replica that will finish first.
 
-One process runs Python on one core, and most of a release's Python work precedes its log entry.
-The leader does that work itself up to a fixed rate of statistics, since delegation costs a round
-trip. Each further call goes to a follower, which returns a draft of every entry that it would not
+Every replica has the store, but their machines differ in speed and in load. So the leader measures
+how long each replica's calls take. A follower returns a draft of every entry that it would not
 refuse. The leader plans the other requests itself, and the whole call if the follower is slow.
 
 Draws are deterministic and the ledger decides each vote, so the outcome is the same either way.
+A measured duration includes the scan's random delay, as the coordinator's wait does, so the choice
+reveals no more about a patient (P9). See journal/site-balancing.md.
 """
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -20,8 +21,12 @@ from stickystats.query.statistics.codec import has_events
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.votes.planning import Draft, PreparePlanner
 
-LOCAL_STATISTICS_PER_S = 500.0  # About 190 releases of the reference traffic.
-LOCAL_BURST_S = 0.4
+# The coordinator batches under load, so a call this small, with no other in progress, shows none.
+MAX_UNLOADED_REQUEST_COUNT = 1
+DELEGATION_COST_MS = 15.0  # A follower must save this much, since it costs two more messages.
+MIN_DURATION_MS = 15.0  # Spreads a burst of calls over replicas that have no measurement.
+SMOOTHING_WEIGHT = 0.2
+DECAY_TIME_MS = 5000.0  # Of an unused replica's mean duration, so that it is measured again.
 # For a lost message. The leader notices a slow or silent follower much sooner.
 TIMEOUT_MS = 2000.0
 
@@ -39,9 +44,32 @@ class Drafts(Message, frozen=True, tag=5):
 
 class _Delegation(NamedTuple):
     follower: str
-    statistic_count: int
     deadline_ms: float
     callback: Callable[[dict[int, Draft]], None]
+
+
+@dataclass(slots=True)
+class _CallQueue:
+    """One replica's calls for one dataset, from their arrival until all of their jobs end."""
+
+    start_times_ms: dict[bytes, float] = field(default_factory=dict)  # By call id, oldest first.
+    _mean_duration_ms: float = 0.0
+    _measured_ms: float = -math.inf
+
+    def estimate_duration_ms(self, now_ms: float) -> float:
+        """Return how long one more call would take."""
+        age_ms = now_ms - next(iter(self.start_times_ms.values()), now_ms)
+        duration_ms = max(self._get_mean_duration_ms(now_ms), age_ms, MIN_DURATION_MS)
+        return (len(self.start_times_ms) + 1) * duration_ms
+
+    def finish_call(self, call_id: bytes, now_ms: float) -> None:
+        duration_ms = min(now_ms - self.start_times_ms.pop(call_id), TIMEOUT_MS)
+        mean_ms = self._get_mean_duration_ms(now_ms)
+        self._mean_duration_ms = mean_ms + SMOOTHING_WEIGHT * (duration_ms - mean_ms)
+        self._measured_ms = now_ms
+
+    def _get_mean_duration_ms(self, now_ms: float) -> float:
+        return self._mean_duration_ms * math.exp((self._measured_ms - now_ms) / DECAY_TIME_MS)
 
 
 class Delegator:
@@ -50,14 +78,17 @@ class Delegator:
     def __init__(self, group: Group, leader_nonce: bytes) -> None:
         self._group = group
         self._leader_nonce = leader_nonce
-        self._token_count = self._max_token_count = LOCAL_STATISTICS_PER_S * LOCAL_BURST_S
-        self._refill_ms = 0.0
         self._ticket_count = 0
-        self._followers = list(group.peer_names)  # The least recently used first.
+        # By dataset, then by follower; `None` is the leader.
+        self._queues: dict[str, dict[str | None, _CallQueue]] = defaultdict(
+            lambda: {name: _CallQueue() for name in (None, *group.peer_names)}
+        )
+        self._queues_by_call_id: dict[bytes, _CallQueue] = {}
         self._delegations: dict[bytes, _Delegation] = {}  # By ticket, the oldest first.
 
     def delegate_call(
         self,
+        call_id: bytes,
         call: Prepare,
         encoded_body: bytes,
         time_ms: int,
@@ -65,23 +96,24 @@ class Delegator:
         callback: Callable[[dict[int, Draft]], None],
     ) -> None:
         """Call `callback` once: at once with no drafts, or later with those of a follower."""
-        added_count = (now_ms - self._refill_ms) / 1000 * LOCAL_STATISTICS_PER_S
-        self._token_count = min(self._token_count + added_count, self._max_token_count)
-        self._refill_ms = now_ms
-        statistic_count = sum([len(request.definitions) for request in call.requests])
-        if self._token_count > 0:
-            self._token_count -= statistic_count
-            return callback({})
-        definitions = [item for request in call.requests for item in request.definitions]
         # A delay for events can outlast the timeout, and the leader would then scan again.
-        if any(map(has_events, definitions)) or (follower := self._choose_follower()) is None:
+        if any(has_events(item) for request in call.requests for item in request.definitions):
+            return callback({})
+        follower = self._choose_follower(call, now_ms)
+        queue = self._queues_by_call_id[call_id] = self._queues[call.dataset][follower]
+        queue.start_times_ms[call_id] = now_ms
+        if follower is None:
             return callback({})
         self._ticket_count += 1
         ticket = self._leader_nonce + self._ticket_count.to_bytes(8)
-        deadline_ms = now_ms + TIMEOUT_MS
-        self._delegations[ticket] = _Delegation(follower, statistic_count, deadline_ms, callback)
+        self._delegations[ticket] = _Delegation(follower, now_ms + TIMEOUT_MS, callback)
         message = DelegatedPrepare(ticket, time_ms, encoded_body)
         self._group.send_to_replica(follower, encode(message))
+
+    def finish_call(self, call_id: bytes, now_ms: float) -> None:
+        """A follower's duration includes the leader's drift check, and the jobs it declined."""
+        if queue := self._queues_by_call_id.pop(call_id, None):
+            queue.finish_call(call_id, now_ms)
 
     def receive_drafts(self, message: Drafts) -> None:
         if delegation := self._delegations.pop(message.ticket, None):
@@ -95,13 +127,18 @@ class Delegator:
     def get_deadline_ms(self) -> float:
         return next(iter(self._delegations.values())).deadline_ms if self._delegations else math.inf
 
-    def _choose_follower(self) -> str | None:
-        counts: Counter[str] = Counter()
-        for delegation in self._delegations.values():
-            counts[delegation.follower] += delegation.statistic_count
-        names = [name for name in self._followers if not self._group.is_replica_slow(name)]
-        follower = min(names, key=counts.__getitem__, default=None)
-        self._followers.sort(key=lambda name: name == follower)
+    def _choose_follower(self, call: Prepare, now_ms: float) -> str | None:
+        queues = self._queues[call.dataset]
+        is_idle = not any(queue.start_times_ms for queue in queues.values())
+        if is_idle and len(call.requests) <= MAX_UNLOADED_REQUEST_COUNT:
+            return None
+        durations_ms = {
+            name: queue.estimate_duration_ms(now_ms) + (DELEGATION_COST_MS if name else 0)
+            for name, queue in queues.items()
+            if name is None or not self._group.is_replica_slow(name)
+        }
+        follower = min(durations_ms, key=durations_ms.__getitem__)
+        queues[follower] = queues.pop(follower)  # The least recently used wins a tie.
         return follower
 
 
