@@ -1,3 +1,7 @@
+from collections import defaultdict
+from functools import partial
+from itertools import islice
+
 import pytest
 
 from stickystats.consensus.comparison import RANGE_RECORD_COUNT, LogicalView
@@ -118,6 +122,31 @@ def test_pass_compares_up_to_160_records_a_second():
         cluster.run_for(50)
     cluster.run_for(3000)
     assert 3 * 120 <= len(keys) <= 3 * 160 + RANGE_RECORD_COUNT
+
+
+def test_each_replica_prefetches_every_range_after_the_first():
+    cluster = start_group()
+    commit_commands(cluster, 400)
+    prefetched_keys, missed_keys = defaultdict(set), defaultdict(set)
+
+    def prefetch_records(name, first_key, record_count, _):
+        records = cluster.nodes[name].replica.records.scan(b"", first_key)
+        prefetched_keys[name] = {key for key, _ in islice(records, record_count)}
+
+    def describe_record(name, key, value):
+        missed_keys[name] |= {key} - prefetched_keys[name]
+        compared_keys.add(key)
+        return value
+
+    compared_keys = set()
+    for name in cluster.nodes:
+        cluster.crash(name)
+    for name, node in cluster.nodes.items():
+        start_replica(cluster, name, partial(describe_record, name))
+        node.replica.comparison.prefetch_records = partial(prefetch_records, name)
+    cluster.run_for(10_000)
+    assert len(compared_keys) >= 400
+    assert list(map(len, missed_keys.values())) == [RANGE_RECORD_COUNT] * 3
 
 
 @pytest.mark.parametrize("outage_ms", [0, 4000, 20_000])

@@ -419,3 +419,58 @@ def test_verification_reads_only_the_records_below_its_end_revision(database, tm
     list(database.verify_records(get_first_revision(2)))
     with pytest.raises(DamagedState):
         list(database.verify_records(get_first_revision(2) + 1))
+
+
+def write_random_keys(database, key_count):
+    random = Random(0)
+    records = {b"d" + random.randbytes(32): random.randbytes(40) for _ in range(key_count)}
+    write_records(database, 1, records)
+    return records
+
+
+def test_filter_grows_without_losing_a_key(database, monkeypatch):
+    monkeypatch.setattr(pending_keys, "MAX_KEY_COUNT", 0)
+    monkeypatch.setattr(key_filter, "INITIAL_FILTER_BYTES", 512)
+    records = write_random_keys(database, 8000)
+    database.close()
+    database.open()
+    while database.run_idle_step():
+        assert all(map(database.get, records))
+    find_revision = Mock(wraps=record_reader.find_revision)
+    monkeypatch.setattr(record_reader, "find_revision", find_revision)
+    assert not any(database.get(b"d" + key[:0:-1]) for key in records)
+    assert find_revision.call_count < 0.15 * len(records)
+
+
+def test_scan_reads_no_block_that_was_prefetched(database, monkeypatch, key_locations):
+    records = write_random_keys(database, 300)
+    keys = sorted(records)
+    database.request_prefetch(keys[100], 200, 1 << 20)
+    assert database.run_idle_step()
+    assert not database.run_idle_step()
+    records[keys[150]] = b"overwritten"
+    write_records(database, 2, {keys[150]: b"overwritten"})
+    read_block = Mock(wraps=record_reader.read_block)
+    monkeypatch.setattr(record_reader, "read_block", read_block)
+    assert list(database.scan(b"", keys[100])) == sorted(records.items())[100:]
+    assert read_block.call_count == 1
+
+
+def test_prefetch_ends_at_its_size_limit(database, monkeypatch):
+    write_records(
+        database, 1, {bytes([index]): Random(index).randbytes(5000) for index in range(9)}
+    )
+    read_block = Mock(wraps=record_reader.read_block)
+    monkeypatch.setattr(record_reader, "read_block", read_block)
+    database.request_prefetch(b"", 100, 12_000)
+    assert database.run_idle_step()
+    assert read_block.call_count == 3
+
+
+def test_full_bucket_of_digests_is_not_paged(database, tmp_path, monkeypatch):
+    random = Random(0)
+    keys = [b"d\0" + random.randbytes(31) for _ in range(pending_keys.MAX_BUCKET_KEY_COUNT + 2)]
+    write_records(database, 1, dict.fromkeys(keys[1:], b"value"))
+    assert not read_paged_keys(tmp_path / "data")
+    monkeypatch.setattr(record_reader, "find_revision", Mock(side_effect=AssertionError))
+    assert database.get(keys[0]) is None

@@ -65,6 +65,8 @@ class Comparison:
         self._provenance = provenance
         self._digest_restore_count = 0  # `provenance.restore_count` at this replica's last digest.
         self.view: LogicalView | None = None
+        # A hint with the first key, record count and bytes of the next scan. It must not block.
+        self.prefetch_records: Callable[[bytes, int, int], None] = lambda *_: None
         self.diverged_names: set[str] = set()  # This replica's own name is never removed.
         self.differing_names: set[str] = set()  # Peers that differ from this replica.
         self.was_disputed = False  # Its reads were dropped, so only a restart resumes it.
@@ -214,6 +216,8 @@ class Comparison:
                 break
             if (content := self.view.describe_record(key, value)) is not None:
                 digest.update(encode_record(key, content))
+        # The leader reads one more record, whose key ends the range.
+        self.prefetch_records(end_key or b"", RANGE_RECORD_COUNT + 1 if end_key else 0, RANGE_BYTES)
         return digest.digest()
 
     def _get_answers(self) -> dict[str, bytes]:

@@ -115,7 +115,11 @@ class Host(Generic[A]):
             self._resources.close()
             self._record_damage(error)  # The application reads records while it loads its state.
             raise
-        self._disk_thread = DiskThread(self._report_result, self._report_error)
+        assert isinstance(self._disk.database, RecordDatabase)
+        self._database = self._disk.database
+        self._disk_thread = DiskThread(
+            self._database.run_idle_step, self._report_result, self._report_error
+        )
         self._resources.callback(self._disk_thread.close)
         assert isinstance(self._disk.segments, SegmentFiles)
         self._segments = self._disk.segments
@@ -123,11 +127,9 @@ class Host(Generic[A]):
         self._loop.add_reader(descriptor, self.deliver_input, self._finish_log_write)
         self._resources.callback(self._loop.remove_reader, descriptor)
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
-        if self._replica.raft.peer_names and isinstance(self._disk.database, RecordDatabase):
+        if self._replica.raft.peer_names:
             revision = get_first_revision(self._replica.checkpoints.index + 1)
-            self._resources.callback(
-                Scrubber(self._disk.database, revision, self._report_error).close
-            )
+            self._resources.callback(Scrubber(self._database, revision, self._report_error).close)
         self._watchdog = Watchdog(
             config.name, self._replica.peer_names, transport.create_rpc_client(), self._report_error
         )
@@ -135,6 +137,7 @@ class Host(Generic[A]):
         # Returns False while the application could not serve as leader.
         self.is_ready: Callable[[], bool] = lambda: True
         self.comparison = self._replica.comparison
+        self.comparison.prefetch_records = self._prefetch_records
         self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
         if not self._replica.raft.log.last_index and is_present(self._divergence_path):
             set_aside_file(self._divergence_path, config.data_directory / DAMAGED_DIRECTORY_NAME)
@@ -313,6 +316,10 @@ class Host(Generic[A]):
     def _report_result(self, job: DiskJob, result: object) -> None:
         self._loop.call_soon_threadsafe(self.deliver_input, job.complete, result)
 
+    def _prefetch_records(self, first_key: bytes, record_count: int, max_bytes: int) -> None:
+        self._database.request_prefetch(first_key, record_count, max_bytes)
+        self._disk_thread.wake()
+
     def _finish_log_write(self) -> None:
         self._segments.finish_write()
         self._replica.complete_log_write()
@@ -363,7 +370,7 @@ class Host(Generic[A]):
 
     async def _release_idle_memory(self) -> None:
         """Free the retained log and SQLite's caches once per idle period: 18 MB after a load."""
-        checkpoints, database = self._replica.checkpoints, self._disk.database
+        checkpoints = self._replica.checkpoints
         previous_index = released_index = checkpoints.index
         while True:
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
@@ -371,8 +378,7 @@ class Host(Generic[A]):
             if previous_index == last_index != released_index and checkpoints.is_idle():
                 released_index = last_index
                 self.deliver_input(checkpoints.release_log)
-                if isinstance(database, RecordDatabase):
-                    self._call_replica(database.release_caches)
+                self._call_replica(self._database.release_caches)
             previous_index = last_index
 
     async def _recheck_set_aside_files(self) -> None:

@@ -2,10 +2,11 @@
 
 import hashlib
 import threading
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from queue import Empty, SimpleQueue
-from typing import Any
+from typing import Any, Literal
 
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.storage.disk import Disk, DiskJob
@@ -47,30 +48,48 @@ def open_disk(
 
 
 class DiskThread:
-    """Runs `DiskJob`s. The callbacks are called on this thread."""
+    """Runs `DiskJob`s. The callbacks are called on this thread.
+
+    While no job waits, `run_idle_step` is called until it returns False, and again after `wake`.
+    """
 
     def __init__(
-        self, on_result: Callable[[DiskJob, Any], None], on_error: Callable[[Exception], None]
+        self,
+        run_idle_step: Callable[[], bool],
+        on_result: Callable[[DiskJob, Any], None],
+        on_error: Callable[[Exception], None],
     ) -> None:
+        self._run_idle_step = run_idle_step
         self._on_result = on_result
         self._on_error = on_error
-        self._jobs: SimpleQueue[DiskJob | None] = SimpleQueue()  # holds at most one job
+        # It holds at most one job.
+        self._jobs: SimpleQueue[DiskJob | Literal["wake"] | None] = SimpleQueue()
         self._thread = threading.Thread(target=self._run_jobs, name="database", daemon=True)
         self._thread.start()
 
     def submit_job(self, job: DiskJob) -> None:
         self._jobs.put(job)
 
+    def wake(self) -> None:
+        self._jobs.put("wake")
+
     def close(self) -> None:
         self._jobs.put(None)
         self._thread.join()
 
     def _wait_for_job(self) -> DiskJob | None:
-        try:
-            return self._jobs.get(timeout=TRIM_DELAY_S)
-        except Empty:
-            trim_heap()
-            return self._jobs.get()
+        trim_time_s: float | None = time.monotonic() + TRIM_DELAY_S
+        while True:
+            while self._jobs.empty() and self._run_idle_step():
+                pass
+            try:
+                job = self._jobs.get(timeout=trim_time_s and max(0, trim_time_s - time.monotonic()))
+            except Empty:
+                trim_heap()
+                trim_time_s = None
+            else:
+                if not isinstance(job, str):
+                    return job
 
     def _run_jobs(self) -> None:
         try:

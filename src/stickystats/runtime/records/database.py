@@ -15,6 +15,7 @@ import sqlite3
 import sys
 import threading
 import zlib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from itertools import chain, islice
@@ -93,6 +94,10 @@ class RecordDatabase:
         self._pending = PendingKeys({}, {}, {}, {})
         self._pinned_pending: PendingKeys | None = None
         self._commit_lock = threading.Lock()  # Held while `_pending` may lag the database.
+        self._idle_lock = threading.Lock()  # Held while `_writer` is in use outside a job.
+        self._prefetch_ranges: deque[tuple[bytes, int, int]] = deque(maxlen=1)
+        # By key and revision, which determine a value.
+        self._prefetched_values: dict[tuple[bytes, int], bytes] = {}
         self._is_open = False
 
     def _connect(self, cached_statements: int = 16) -> sqlite3.Connection:
@@ -233,7 +238,7 @@ class RecordDatabase:
             blob.write(body)
 
     def close(self) -> None:
-        self._is_open = False
+        self._is_open, self._prefetched_values = False, {}
         while self._connections:
             self._connections.pop().close()
 
@@ -318,11 +323,38 @@ class RecordDatabase:
                 pending = self._get_pending(reader)
                 items = record_reader.list_keys(reader, pending, first_key, end_key, SCAN_KEY_COUNT)
                 for key, revision in items:
-                    value, block = self._read_value(reader, key, revision, block)
+                    if (value := self._prefetched_values.get((key, revision))) is None:
+                        value, block = self._read_value(reader, key, revision, block)
                     yield key, value
                 if len(items) < SCAN_KEY_COUNT:
                     return
                 first_key = items[-1][0] + b"\0"
+
+    def request_prefetch(self, first_key: bytes, record_count: int, max_bytes: int) -> None:
+        """Have `run_idle_step` read the records of a later `scan`, in place of an earlier range."""
+        self._prefetch_ranges.append((first_key, record_count, max_bytes))
+
+    def run_idle_step(self) -> bool:
+        """Take disk reads off the event loop, between two jobs. Return whether any was pending."""
+        with self._idle_lock, self._detect_damage():
+            if self._prefetch_ranges:
+                self._prefetch_values(*self._prefetch_ranges.pop())
+            elif not self._filter.is_complete:
+                self._filter.extend_range(self._writer)
+            else:
+                return False
+        return True
+
+    def _prefetch_values(self, first_key: bytes, record_count: int, max_bytes: int) -> None:
+        writer, values, block = self._writer, {}, None
+        items = record_reader.list_keys(
+            writer, self._pending, first_key, PAST_ALL_KEYS, max(record_count, SCAN_KEY_COUNT)
+        )
+        for item in items[:record_count]:
+            values[item], block = self._read_value(writer, *item, block)
+            if (max_bytes := max_bytes - len(values[item])) <= 0:
+                break
+        self._prefetched_values = values
 
     def verify_records(self, end_revision: int) -> Iterator[None]:
         """Verify the records below `end_revision`, on a connection of its own; yield often."""
@@ -340,7 +372,7 @@ class RecordDatabase:
 
     def release_caches(self) -> None:
         """Call this only while no job runs."""
-        with self._detect_damage():
+        with self._idle_lock, self._detect_damage():
             for connection in self._connections:
                 connection.execute("PRAGMA shrink_memory")
 

@@ -21,6 +21,9 @@ MAX_KEY_COUNT = 50_000  # About 8 MB.
 # Ascending keys fill one bucket and share pages anyway, so they do not wait for `MAX_KEY_COUNT`.
 # A bucket above this size enters `key_pages` if it can.
 MAX_BUCKET_KEY_COUNT = 512
+# Ascending keys share this many bytes, and digests do not. A paged bucket of digests would need a
+# query and a page for each later lookup of an absent key, since `key_filter` omits the pages.
+ASCENDING_PREFIX_BYTES = 4
 MAX_BATCH_COUNT = 64
 # A boot decodes every stored batch, including the keys that have been indexed since.
 MAX_STORED_KEY_COUNT = 120_000
@@ -134,6 +137,7 @@ class PendingKeys(NamedTuple):
         first_key, last_key = items[0][0], items[-1][0]
         return (
             len(items) > MAX_BUCKET_KEY_COUNT
+            and first_key[:ASCENDING_PREFIX_BYTES] == last_key[:ASCENDING_PREFIX_BYTES]
             and not self.is_in_paged_range(first_key)
             and not has_indexed_keys(first_key, last_key + b"\0")
         )

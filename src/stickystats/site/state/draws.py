@@ -51,7 +51,7 @@ class Draw(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True
 
 
 RequestedDraws = dict[bytes, tuple[RequestedDraw, Draw | None]]  # With their records, by id.
-_decode_draw = msgspec.msgpack.Decoder(Draw).decode
+decode_draw = msgspec.msgpack.Decoder(Draw).decode
 
 
 def are_draws_charged(draws: RequestedDraws) -> bool:
@@ -82,11 +82,11 @@ class DrawLedger:
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
-        return None if record is None else _decode_draw(record)
+        return None if record is None else decode_draw(record)
 
     def scan_draws(self, start: bytes = b"") -> Iterator[tuple[bytes, Draw]]:
         for key, record in self._records.scan(DRAW_PREFIX, start):
-            yield key[1:], _decode_draw(record)
+            yield key[1:], decode_draw(record)
 
     def read_values(self, draw_ids: Iterable[bytes]) -> bytes:
         """Return the draws' values, concatenated. Only charged values may leave the site."""

@@ -5,8 +5,7 @@ from collections.abc import Callable
 from stickystats.consensus.comparison import LogicalView
 from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.site.state.audit import AUDIT_PREFIX
-from stickystats.site.state.draws import DRAW_PREFIX, VALUES_PREFIX
-from stickystats.site.state.ledger import Ledger
+from stickystats.site.state.draws import DRAW_PREFIX, VALUES_PREFIX, decode_draw
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import SiteState
 
@@ -19,7 +18,7 @@ def create_logical_view(get_machine: Callable[[], SiteMachine]) -> LogicalView:
 
     return LogicalView(
         lambda: _describe_state(get_machine().state),
-        lambda key, value: _describe_record(get_machine().ledger, key, value),
+        _describe_record,
         lambda: _list_commitments(get_machine().state),
         DRAW_PREFIX,
         get_record_commitment,
@@ -49,7 +48,7 @@ def _describe_state(state: SiteState) -> dict[str, object]:
     return parts
 
 
-def _describe_record(ledger: Ledger, key: bytes, value: bytes) -> object:
+def _describe_record(key: bytes, value: bytes) -> object:
     if key.startswith(DRAW_PREFIX):
-        return ledger.get_draw(key.removeprefix(DRAW_PREFIX))
+        return decode_draw(value)
     return value if key.startswith((AUDIT_PREFIX, VALUES_PREFIX)) else None
