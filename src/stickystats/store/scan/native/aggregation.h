@@ -56,16 +56,18 @@ static void clamp_measure(Block *block, const Aggregation *aggregation, size_t c
     }
 }
 
-/* Counts `mask` with each combination of terms. Counters are in row-major order of the factors,
- * and `index` is the position of `mask` among the earlier factors' combinations. */
-static void count_terms(Block *block, const Factor *factor, size_t factor_count, const Chunk *mask,
-                        Counter *counters, size_t index) {
+INLINE void count_last_factor(Block *block, const Factor *factor, const Chunk *mask,
+                              Counter *counters) {
     size_t term = factor->first_term, stop = factor->stop_term;
-    index *= factor->term_count;
+#if VECTOR_BYTES == 64
+    Vector rows[CHUNK_VECTORS]; /* No counter can alias this copy, so it stays in CPU registers. */
+    FOR_EACH(item, CHUNK_VECTORS) rows[item] = get_vectors(mask)[item];
+    mask = (const Chunk *)rows;
+#endif
     if (!factor->axis) {
         for (const Chunk *terms = factor->terms; term < stop; term++) {
             prefetch_queued_chunk(block);
-            count_intersection(counters + index + term, mask, terms + term, &no_rows);
+            count_intersection(counters + term, mask, terms + term, &no_rows);
         }
         return;
     }
@@ -73,15 +75,29 @@ static void count_terms(Block *block, const Factor *factor, size_t factor_count,
     for (const Chunk **tails = factor->tails + term; term < stop; term++, tails++) {
         if (cells[term] == NO_CELL) continue;
         prefetch_queued_chunk(block);
-        if (factor_count == 1) {
-            count_intersection(counters + index + term, mask, tails[0], tails[1]);
-            continue;
-        }
+        count_intersection(counters + term, mask, tails[0], tails[1]);
+    }
+}
+
+/* Counts `mask` with each combination of terms of two or more factors. Counters are in row-major
+ * order of the factors, and `index` is the position of `mask` among the earlier factors'
+ * combinations. */
+static void count_terms(Block *block, const Factor *factor, size_t factor_count, const Chunk *mask,
+                        Counter *counters, size_t index) {
+    size_t term = factor->first_term, stop = factor->stop_term;
+    index *= factor->term_count;
+    const uint16_t *cells = factor->axis->cells;
+    for (const Chunk **tails = factor->tails + term; term < stop; term++, tails++) {
+        if (cells[term] == NO_CELL) continue;
+        prefetch_queued_chunk(block);
         Chunk rows;
         const Vector *tail = get_vectors(tails[0]), *next_tail = get_vectors(tails[1]);
         FOR_EACH(item, CHUNK_VECTORS)
             get_vectors(&rows)[item] = get_vectors(mask)[item] & tail[item] & ~next_tail[item];
-        count_terms(block, factor + 1, factor_count - 1, &rows, counters, index + term);
+        const Factor *next = factor + 1;
+        if (factor_count > 2)
+            count_terms(block, next, factor_count - 1, &rows, counters, index + term);
+        else count_last_factor(block, next, &rows, counters + (index + term) * next->term_count);
     }
 }
 
@@ -105,6 +121,8 @@ static void count_chunk(Block *block, Aggregation *aggregation, size_t chunk,
     }
     if (aggregation->factor_count == 0)
         count_intersection(aggregation->counters, mask, mask, &no_rows);
+    else if (aggregation->factor_count == 1)
+        count_last_factor(block, factors, mask, aggregation->counters);
     else count_terms(block, factors, aggregation->factor_count, mask, aggregation->counters, 0);
 }
 

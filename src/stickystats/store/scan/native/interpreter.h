@@ -52,7 +52,7 @@ static void run_instruction(Block *block, const Instruction *instruction) {
 }
 
 static bool run_stripe(const Program *program, size_t first_block, size_t block_count) {
-    Block block = {.program = program, .index = first_block};
+    Block block = {.program = program, .index = first_block, .next_queued_block = first_block};
     block.stripe_length = MIN(STRIPE_BLOCKS, block_count - first_block);
     plan_stripe(&block);
     FOR_EACH(index, program->instruction_count) {
@@ -65,9 +65,10 @@ static bool run_stripe(const Program *program, size_t first_block, size_t block_
         if (source && !source->fill_block(source->state, block.index)) return false;
         /* Only the last two chunks can have padding. */
         if (block.index == first_block || block.index + 2 >= block_count) select_all_rows(&block);
-        queue_next_block(&block);
-        FOR_EACH(index, program->instruction_count)
+        FOR_EACH(index, program->instruction_count) {
+            advance_queue(&block, &program->instructions[index]);
             run_instruction(&block, &program->instructions[index]);
+        }
     }
     return true;
 }

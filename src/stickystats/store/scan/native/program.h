@@ -181,6 +181,7 @@ typedef struct {
     bool is_union;
     bool is_decoded; /* Whether cells are computed row by row, and not by comparing planes. */
     uint16_t live_chunks[STRIPE_BLOCKS]; /* Per block of the stripe, the chunks to compute. */
+    size_t queue_stop;                   /* The end of its chunks in the prefetch queue. */
     union {
         Axis *axis;
         Lookup *lookup;

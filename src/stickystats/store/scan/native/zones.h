@@ -1,7 +1,9 @@
 /* Planning a stripe: the chunks that each instruction computes, and the planes that it reads. Only
  * this file reads the zones. It reads no row, so no decision depends on which rows match. */
 
-#define PREFETCH_QUEUE_LENGTH 2048
+#define PREFETCH_QUEUE_LENGTH 1024
+/* One block of a batch reads more than the L2 cache holds. See journal/scan-batches.md. */
+#define PREFETCH_WINDOW_CHUNKS 128
 
 #define FOR_EACH_BITMAP(bitmap, lookup, block_index)                                           \
     for (const Bitmaps *range = (lookup)->bitmap_ranges + (block_index) * (lookup)->key_count / 2, \
@@ -13,18 +15,21 @@ typedef struct {
     const Program *program;
     size_t index;
     size_t stripe_length; /* In blocks. */
-    /* Chunks that the next block reads. Loops that need no memory bandwidth prefetch them. */
-    size_t queued_count, prefetched_count;
+    size_t next_queued_block, next_queued_instruction, queued_instruction_count;
+    /* A ring of the chunks that the next instructions read. Loops that need no memory bandwidth
+     * prefetch them. */
+    size_t queued_count, prefetched_count, read_count;
     const Chunk *queue[PREFETCH_QUEUE_LENGTH];
 } Block;
 
 INLINE void queue_chunk(Block *block, const Chunk *chunk) {
-    if (block->queued_count < PREFETCH_QUEUE_LENGTH) block->queue[block->queued_count++] = chunk;
+    if (block->queued_count - block->prefetched_count < PREFETCH_QUEUE_LENGTH)
+        block->queue[block->queued_count++ % PREFETCH_QUEUE_LENGTH] = chunk;
 }
 
 INLINE void prefetch_queued_chunk(Block *block) {
     if (block->prefetched_count == block->queued_count) return;
-    const Chunk *chunk = block->queue[block->prefetched_count++];
+    const Chunk *chunk = block->queue[block->prefetched_count++ % PREFETCH_QUEUE_LENGTH];
     FOR_EACH(line, CHUNK_BYTES / LINE_BYTES) prefetch_line(chunk, line * LINE_BYTES);
 }
 
@@ -125,31 +130,45 @@ static void plan_stripe(const Block *block) {
 static void queue_planes(Block *block, const Axis *axis, unsigned chunks, bool is_whole) {
     if (axis->block_stride == 0) return;
     FOR_EACH_BIT(chunk, chunks) {
-        Span span = get_span(axis, block->index + 1, chunk);
+        Span span = get_span(axis, block->next_queued_block, chunk);
         if (!is_whole && span.first_interval == span.last_interval) continue;
         size_t stop = is_whole ? axis->plane_count : span.plane_count;
         for (size_t plane = axis->first_plane; plane < stop; plane++)
-            queue_chunk(block, get_planes(axis, block->index + 1, chunk) + plane);
+            queue_chunk(block, get_planes(axis, block->next_queued_block, chunk) + plane);
     }
 }
 
-static void queue_next_block(Block *block) {
-    size_t next_block = block->index % STRIPE_BLOCKS + 1;
-    block->queued_count = block->prefetched_count = 0;
-    FOR_EACH(index, block->program->instruction_count) {
-        if (next_block == STRIPE_BLOCKS || block->queued_count == PREFETCH_QUEUE_LENGTH) return;
-        const Instruction *instruction = &block->program->instructions[index];
-        unsigned chunks = instruction->live_chunks[next_block];
-        if (instruction->opcode == SELECT_VALUES) {
-            queue_planes(block, instruction->axis, chunks, false);
-        } else if (instruction->opcode == AGGREGATE) {
-            const Aggregation *aggregation = instruction->aggregation;
-            FOR_EACH(axis, aggregation->axis_count)
-                queue_planes(block, &aggregation->axes[axis], chunks, false);
-            queue_planes(block, &aggregation->measure, chunks, true);
-        } else if (instruction->opcode == SELECT_CODES) {
-            FOR_EACH_BITMAP(bitmap, instruction->lookup, next_block)
-                FOR_EACH_BIT(chunk, chunks) queue_chunk(block, bitmap + chunk);
-        }
+static void queue_next_instruction(Block *block) {
+    Instruction *instruction = &block->program->instructions[block->next_queued_instruction];
+    size_t block_index = block->next_queued_block % STRIPE_BLOCKS;
+    unsigned chunks = instruction->live_chunks[block_index];
+    if (instruction->opcode == SELECT_VALUES) {
+        queue_planes(block, instruction->axis, chunks, false);
+    } else if (instruction->opcode == AGGREGATE) {
+        const Aggregation *aggregation = instruction->aggregation;
+        FOR_EACH(axis, aggregation->axis_count)
+            queue_planes(block, &aggregation->axes[axis], chunks, false);
+        queue_planes(block, &aggregation->measure, chunks, true);
+    } else if (instruction->opcode == SELECT_CODES) {
+        FOR_EACH_BITMAP(bitmap, instruction->lookup, block_index)
+            FOR_EACH_BIT(chunk, chunks) queue_chunk(block, bitmap + chunk);
     }
+    instruction->queue_stop = block->queued_count;
+    block->queued_instruction_count++;
+    if (++block->next_queued_instruction == block->program->instruction_count)
+        block->next_queued_instruction = 0, block->next_queued_block++;
+}
+
+/* Queues what the instructions after `current` read, at most up to its own next execution. */
+static void advance_queue(Block *block, const Instruction *current) {
+    if (block->queued_instruction_count == 0) queue_next_instruction(block);
+    block->queued_instruction_count--;
+    /* The earlier instructions have read their chunks. */
+    if (block->prefetched_count < block->read_count) block->prefetched_count = block->read_count;
+    block->read_count = current->queue_stop;
+    size_t stop_block = block->index - block->index % STRIPE_BLOCKS + block->stripe_length;
+    while (block->queued_count - block->read_count < PREFETCH_WINDOW_CHUNKS &&
+           block->queued_instruction_count < block->program->instruction_count &&
+           block->next_queued_block < stop_block)
+        queue_next_instruction(block);
 }
