@@ -6,8 +6,10 @@ import pytest
 from stickystats.store.scan import _scan, splitting
 from stickystats.store.scan.snapshot import open_store
 from stickystats.store.scan.splitting import (
+    BUSY_RELEASES_PER_S,
     ROW_WORK_PER_THREAD,
     STRIPE_ROWS,
+    ReleaseRate,
     choose_thread_count,
     sum_outputs,
 )
@@ -23,6 +25,19 @@ def use_two_threads(monkeypatch):
 def test_only_a_long_scan_is_split():
     assert [choose_thread_count(work, ROW_WORK_PER_THREAD) for work in (0, 1, 2, 9)] == [1, 1, 2, 2]
     assert choose_thread_count(10**9, STRIPE_ROWS) == 1
+
+
+def test_a_busy_store_splits_only_longer_scans():
+    rate_per_s = 3 * BUSY_RELEASES_PER_S
+    counts = [choose_thread_count(work, ROW_WORK_PER_THREAD, rate_per_s) for work in (2, 10, 20)]
+    assert counts == [1, 1, 2]
+
+
+def test_the_release_rate_follows_the_load_and_decays():
+    rate = ReleaseRate(iter([*np.arange(0, 10, 0.05), 20.0]).__next__)
+    rates_per_s = [rate.add_releases(10) for _ in range(200)]
+    assert rates_per_s[0] == 10 and rates_per_s[-1] == pytest.approx(200, rel=0.05)
+    assert rate.add_releases(1) == pytest.approx(1, rel=0.05)
 
 
 def test_no_row_count_is_a_threshold_for_splitting():

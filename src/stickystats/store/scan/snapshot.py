@@ -42,7 +42,7 @@ from stickystats.store.manifest import (
 from stickystats.store.scan import _scan
 from stickystats.store.scan.delay import sample_delay_s
 from stickystats.store.scan.planner import MAX_ZONED_WORK, Planner, Program
-from stickystats.store.scan.splitting import Output, choose_thread_count, sum_outputs
+from stickystats.store.scan.splitting import Output, ReleaseRate, choose_thread_count, sum_outputs
 from stickystats.store.scan.undotted_codes import (
     iterate_undotted_systems,
     misses_codes,
@@ -111,6 +111,7 @@ class Store:
         self._cache = cache or TableCache()
         self._lock = threading.Lock()
         self._file: _MappedFile | None = None
+        self._release_rate = ReleaseRate()
         self._equal_schema = manifest.schema  # Saves comparing a caller's schema again.
         self._undotted_systems: dict[tuple[bytes, str], list[CodeSystem]] = {}
 
@@ -308,7 +309,8 @@ class Store:
 
         if block_source is not None:
             return scan_rows()
-        return sum_outputs(scan_rows, choose_thread_count(program.work, row_count))
+        rate_per_s = self._release_rate.add_releases(len(program.output_slices))
+        return sum_outputs(scan_rows, choose_thread_count(program.work, row_count, rate_per_s))
 
     def _map_file(self, version: int | None, is_delayed: bool = False) -> _MappedFile:
         """Map the file again after any change, since it may have been replaced."""
