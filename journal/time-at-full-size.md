@@ -10,3 +10,53 @@ releases a second, before the coordinator or a link is busy, and it has no machi
 | A | Before any speed work: in which phase, and on which machine, does a first-time release spend its time at 14 a second and at saturation, after a restart with a history? | The reference network: 13 machines of 8 cores |
 | B | After that work: the same, alternately with 0.7.0. Does it serve 500 a second for 5 minutes, and while a machine dies? What breaks at three times its capacity? | The same |
 | C | Do 1,000 sites serve 100 light releases a second with p99 under 1 s? | 39 site machines saturate no earlier than the coordinator; with its 5 and the load, 45 |
+
+## Method
+
+The reference network of [performance.md](../docs/performance.md#reference-network), with packets of up to 60,000 bytes, plain
+HTTP, and each export on all three of its site's machines. Temporary probes wrote the time of each attempt's phases and of each
+site's answer at the coordinator, and of each call's work, log write and reply at the sites. A sampler read each machine's
+`/proc/stat` and each thread's `schedstat`, and `perf` sampled one site machine. The same Python loop took 43 to 79 ms on
+these machines. Each release's values were checked at one site, in rotation, and its charge at the coordinator and one site.
+
+The limits: two round trips to the farthest zone take 160 ms. The sites' 72 cores can scan about 980 releases a second, at
+1.84 ms per site and release.
+
+## A: before
+
+`2b6dc6ad`, restarted after 25,000 releases. Each column is one run of 40 s. Cells with two numbers are p50 / p99 in ms. The
+phases are those of light releases, which are 95% of all.
+
+| Offered, a second | 14 | 100 | 300 |
+|---|---|---|---|
+| Served, a second | 14 | 99 | 268; 6% were refused with 429 |
+| A release | 237 / 312 | 446 / 1,032 | 4,064 / refused |
+| Against the limit | 1.5 and 1.9 times | 2.8 and 6.5 times | The rate is 3.7 times below |
+| Prepare: half of the sites have answered | 73 / 96 | 109 / 165 | 295 / 724 |
+| 90% | 105 / 118 | 143 / 331 | 991 / 2,041 |
+| The last | 112 / 151 | 204 / 673 | 2,447 / 6,024 |
+| Any site: validation, queue, scan and delay; its log write | 18; 4 | 28; 6 | 178; 26 |
+| The last site: the same | 23; 4 | 108; 19 | 1,493; 559 |
+| Logging the votes | 4 / 10 | 5 / 18 | 20 / 105 |
+| Commit: half; 90%; the last | 57; 88; 91 | 80; 107; 118 | 216; 456; 774 |
+| Assembly | 4 / 13 | 14 / 61 | 73 / 441 |
+| The rest, by subtraction of medians: HTTP, admission, wait for a batch, the document's write | 24 | 72 | 410 |
+| Site machines, %: computing; taken by the hypervisor; idle | 14–31; 0–15; 56–86 | 27–57; 0–32; 28–70 | 51–92; 0–22; 8–42 |
+| Their disks busy, %; they send, Mbit/s | 7–18; 5–10 | 11–25; 16–34 | 9–19; 52–97 |
+| Sites' CPU time per release, ms: event loops; other threads; tunnels | 623; 232; 103 | 135; 130; 19 | 50; 104; 5 |
+| The coordinator's leader, cores; it sends, Mbit/s | 0.48; 20 | 0.63; 41 | 1.05; 98 |
+| Rounds of prepares with a resend; site leaders that moved | 0%; 0 | 16%; 5 | 72%; 8 |
+
+A second run at 14 a second gave 246 / 340. Before the restart, 300 a second gave 872 / 1,896, and 200 gave 620 / 1,836.
+
+**Why the last were last.** At 14 a second, a site in the far zone, 59% of the time on its slowest machine, which held 5
+leaders. At 100, the tail from 90% to the last site is 61 ms, and 82% of the last answers came from three machines: one
+with 7 leaders, one that lost 32% of its time, and the slowest. At 300, 68% came from the machine with 8 leaders.
+
+**What they waited for.** At 14 a second, for round trips and the delay for codes: scan kernels were 6% of a site machine's
+busy time, and the interpreter 45%. From 100 a second, for a core: on the busiest machine, event loops stood in the run queue
+1.1 to 2.6 times as long as they ran, behind other replicas' scans. That makes a log write of 4 ms take 559. Near saturation,
+the kernels were 42% of the busy time, and the interpreter 29%.
+
+**Wrong guess:** that comparing replicas still dominates after a restart, as it did on 0.7.0. At 300 a second,
+the largest items in the profile of the leader are writing checkpoints (11%), sending (7%) and applying entries (6%).
