@@ -51,7 +51,7 @@ def test_planning_stops_at_the_limit_on_codes(template, monkeypatch):
     monkeypatch.setattr(limits, "MAX_PLANNED_CODES", 10_000)
     code_sets = {"listed": {"codes": [str(code) for code in range(1000, 2000)]}}
     check_request([join_criteria(template, 2)], code_sets=code_sets)
-    calls = record_calls(monkeypatch, indexes, "_merge_bounds")
+    calls = record_calls(monkeypatch, indexes, "merge_bounds")
     with pytest.raises(TooCostly, match="more than 10,000 codes"):
         check_request([join_criteria(template, 100)], code_sets=code_sets)
     assert len(calls) <= 10

@@ -39,6 +39,10 @@ BOUNDS = [
     "b.start >= a.day AND b.end <= a.start + 5 AND b.flag = a.flag",
     "b.start <= a.day AND b.end <= a.start",
     "b.start >= a.start - 4 AND b.end >= a.day",
+    # An overlap within the period.
+    "b.start BETWEEN a.period_start AND a.period_end AND b.end BETWEEN a.day AND a.period_end",
+    "b.start BETWEEN a.period_start AND a.period_end AND b.start <= a.start + 1 AND "
+    "b.end BETWEEN a.start - 4 AND a.period_end",
 ]
 AGGREGATES = [
     *("count({})", "sum(({}).x)", "min(({}).day)", "max(({}).n)", "count_distinct(({}).x)"),

@@ -82,6 +82,7 @@ _KERNEL_WORKS = {
     "sort_keys": _KernelWork(11, wide_factor=1.2),
     "sort_indexes": _KernelWork(13, wide_factor=1.2),
     "rank_keys": _KernelWork(0.9, 0.9),
+    "rank_pairs": _KernelWork(1.8, 1.8),
     "mark_distinct": _KernelWork(9, wide_factor=1.2),
     "merge_eras": _KernelWork(6, wide_factor=1.2),
     "reduce_ranges": _KernelWork(60, 5, wide_factor=1.3),

@@ -77,7 +77,7 @@ def split_condition(
             results = [split_condition(term, index_names, counter) for term in terms]
             if all(sets for sets, _ in results):
                 merged = {
-                    number: _merge_bounds(
+                    number: merge_bounds(
                         [sets[number] for sets, _ in results if number in sets], counter
                     )
                     for number in sorted({number for sets, _ in results for number in sets})
@@ -86,7 +86,7 @@ def split_condition(
     return {}, [condition]
 
 
-def _merge_bounds(operands: list[CodeBounds], counter: CodeCounter) -> CodeBounds:
+def merge_bounds(operands: list[CodeBounds], counter: CodeCounter) -> CodeBounds:
     for bounds in operands:
         counter.add_lookup(bounds)
     if len(sets := set(operands)) == 1:

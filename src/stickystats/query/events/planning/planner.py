@@ -3,15 +3,18 @@
 import math
 from collections.abc import Mapping
 from functools import partial, reduce
+from typing import NamedTuple
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node, list_nodes
-from stickystats.query.events.planning.domains import PATIENTS, CodeCounter, Support
+from stickystats.query.events.planning import existence
+from stickystats.query.events.planning.domains import PATIENTS, CodeBounds, CodeCounter, Support
 from stickystats.query.events.planning.indexes import (
     OBSERVED_COLUMN,
     get_code_bounds,
     is_observation_test,
     list_index_columns,
+    merge_bounds,
     split_condition,
 )
 from stickystats.query.events.planning.relations import Relation, unite_relations
@@ -28,7 +31,7 @@ from stickystats.query.events.planning.vectors import (
     VectorBuilder,
 )
 from stickystats.query.events.planning.windows import Interval, Window
-from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
+from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS, EventTable
 from stickystats.query.schema.model import Column, Schema
 
 _MAX_LAZY_DEPTH = 24  # Deeper nodes are planned in order, which limits the recursion.
@@ -41,7 +44,7 @@ def plan_program(
 
     Raises TooCostly once a CodeCounter exceeds `max_code_count`.
     """
-    planner = _Planner(schema, list_nodes(outputs.values()), CodeCounter(max_code_count))
+    planner = _Planner(schema, list(outputs.values()), CodeCounter(max_code_count))
     needed = {planner.write_output(name, node) for name, node in outputs.items()}
     vectors, sorted_keys = planner.builder.vectors.values(), dict[Vector, Vector]()
     for vector in reversed(vectors):
@@ -65,15 +68,28 @@ def plan_program(
     return [vector for vector in vectors if vector in needed]
 
 
+class _Selection(NamedTuple):
+    """The events of `table` that have a code of any of `sets`, by index, and satisfy `terms`."""
+
+    table: EventTable
+    sets: dict[int, CodeBounds]
+    terms: list[Node]
+    support: Support
+
+
 class _Planner:
     """A method's `scope` has the current events, and its result has one element for each."""
 
-    def __init__(self, schema: Schema, nodes: list[Node], code_counter: CodeCounter) -> None:
+    def __init__(self, schema: Schema, outputs: list[Node], code_counter: CodeCounter) -> None:
+        nodes = list_nodes(outputs)
         self.builder = builder = VectorBuilder(schema.max_events, code_counter)
         self._schema = schema
         self._values: dict[tuple[Node, object], Vector] = {}
         self._relations: dict[tuple[Node, Support], Relation] = {}
         self._sorted_relations: dict[Relation, Relation] = {}
+        self._selections: dict[Node, _Selection] = {}
+        self._counted_nodes = existence.find_counted_nodes(outputs, nodes)
+        self._uses = existence.count_uses(nodes)
         self._ordered_nodes = set[Node]()  # These need the current events sorted by start.
         for node in nodes:
             match node.operation:
@@ -128,20 +144,58 @@ class _Planner:
         if events.has_stored_starts and any(map(is_observation_test, terms)):
             events = events.apply_filter(events.read_column(OBSERVED_COLUMN.name))
             terms = [term for term in terms if not is_observation_test(term)]
-        for term in sorted(terms, key=self._ordered_nodes.__contains__):
-            events = self._prepare_scope(events, term)
-            events = events.apply_filter(self._plan_value(term, events))
+        terms.sort(key=self._ordered_nodes.__contains__)
+        for group in existence.group_terms(terms, True, self._uses):
+            events = self._prepare_scope(events, *group)
+            events = events.apply_filter(self._plan_terms(group, True, events))
         return events
 
-    def _scan_table(
-        self, table_name: str, support: Support, condition: Node | None = None
-    ) -> Relation:
-        table = self._schema.find_table(table_name)
-        assert table is not None
-        index_names = list_index_columns(self._schema, table)
-        counter = self.builder.code_counter
-        sets, terms = split_condition(condition, index_names, counter) if condition else ({}, [])
-        return self._filter_events(self._scanner.scan_table(table, sets, support), terms)
+    def _plan_terms(self, group: list[Node], is_conjunction: bool, scope: Relation) -> Vector:
+        """`group` is one of `group_terms`."""
+        if len(group) == 1:
+            return self._plan_value(group[0], scope)
+        flags = self._test_windows(list(map(existence.get_tested_events, group)), scope)
+        return self.builder.test_range(flags, 0, 0) if is_conjunction else flags
+
+    def _find_selection(self, node: Node) -> _Selection | None:
+        """Return None unless `node` is a table, or a filter of one."""
+        source, *conditions = node.operands if isinstance(node.operation, ops.Filter) else [node]
+        if isinstance(source.operation, ops.Table) and node not in self._selections:
+            table = self._schema.find_table(source.operation.name)
+            assert table is not None
+            selection = _Selection(table, {}, [], ())
+            for condition in conditions:
+                index_names = list_index_columns(self._schema, table)
+                sets, terms = split_condition(condition, index_names, self.builder.code_counter)
+                selection = _Selection(table, sets, terms, self._find_support(condition))
+            self._selections[node] = selection
+        return self._selections.get(node)
+
+    def _scan_table(self, selection: _Selection, support: Support) -> Relation:
+        table, sets, terms, own_support = selection
+        events = self._scanner.scan_table(table, sets, own_support or support)
+        return self._filter_events(events, terms)
+
+    def _unite_distinct_events(self, nodes: list[Node], support: Support) -> Relation:
+        """An event of several nodes can occur fewer times, so that one scan serves their sets."""
+        groups: dict[object, list[Node]] = {}
+        for node in dict.fromkeys(nodes):
+            key: object = node
+            if (selection := self._find_selection(node)) and len(selection.sets) == 1:
+                key = (selection.table.name, *selection.sets, *selection.terms)
+            groups.setdefault(key, []).append(node)
+        relations = []
+        for group in groups.values():
+            if len(group) == 1:
+                relations.append(self._plan_events(group[0], support))
+                continue
+            selections = [self._selections[node] for node in group]
+            (number,) = selections[0].sets
+            bounds = merge_bounds([it.sets[number] for it in selections], self.builder.code_counter)
+            relations.append(
+                self._scan_table(selections[0]._replace(sets={number: bounds}), support)
+            )
+        return unite_relations(relations)
 
     def _find_support(self, node: Node) -> Support:
         """Outside the result, the value `node` is null, or the condition `node` is false."""
@@ -168,15 +222,17 @@ class _Planner:
 
     def _build_relation(self, node: Node, support: Support) -> Relation:
         """Outside `support`, the result can have wrong events."""
-        if isinstance(node.operation, ops.Table):
-            return self._scan_table(node.operation.name, support)
-        source, *arguments = node.operands
         if support and node.depth > _MAX_LAZY_DEPTH:
             return self._plan_events(node, ())
+        if selection := self._find_selection(node):
+            return self._scan_table(selection, support)
+        if isinstance(node.operation, ops.Union):
+            if node not in self._counted_nodes and node.depth <= _MAX_LAZY_DEPTH:
+                return self._unite_distinct_events(list(node.operands), support)
+            return unite_relations([self._plan_events(item, support) for item in node.operands])
+        source, *arguments = node.operands
         if isinstance(node.operation, ops.Filter):
             support = self._find_support(arguments[0]) or support
-            if isinstance(source.operation, ops.Table):
-                return self._scan_table(source.operation.name, support, arguments[0])
         events = self._plan_events(source, support)
         match node.operation:
             case ops.Filter():
@@ -185,8 +241,6 @@ class _Planner:
                 return self._set_dates(self._prepare_scope(events, *arguments), arguments)
             case ops.Eras(gap_days):
                 return events.merge_eras(gap_days)
-            case ops.Union():
-                return unite_relations([self._plan_events(item, support) for item in node.operands])
         return events.select_event(source.events_type.columns, isinstance(node.operation, ops.Last))
 
     def _set_dates(self, events: Relation, values: list[Node]) -> Relation:
@@ -200,18 +254,38 @@ class _Planner:
             and dates["start"] is events.read_column("start"),
         )
 
-    def _test_existence(self, node: Node) -> Vector:
+    def _test_existence(self, node: Node, scope: Relation) -> Vector:
         while isinstance(node.operation, ops.First | ops.Last | ops.Eras | ops.SetDates):
             node = node.operands[0]
+        if isinstance(node.operation, ops.Window):
+            return self._test_windows([node], scope)
         if isinstance(node.operation, ops.Union) and node.depth <= _MAX_LAZY_DEPTH:
-            flags = map(self._test_existence, dict.fromkeys(node.operands))
+            flags = (self._test_existence(item, scope) for item in dict.fromkeys(node.operands))
             return reduce(partial(self.builder.select_extreme, MAXIMUM), flags)
         return self._plan_events(node, ()).test_existence()
 
-    def _build_window(self, node: Node, scope: Relation) -> Relation | Window:
+    def _test_windows(self, nodes: list[Node], scope: Relation) -> Vector:
+        """Return whether any of the windows, which have equal bounds, has an event."""
+        inner = self._unite_distinct_events([node.operands[0] for node in nodes], scope.support)
+        window = self._build_window(nodes[0], inner, scope)
+        if (
+            isinstance(window, Relation)
+            or not window.intervals[1:]
+            or not existence.stays_in_period(nodes[0].operands[1:])
+        ):
+            return window.test_existence()
+        # The inner event starts in the outer one's period, so its own period limits its end.
+        inner = inner.sort_by_start()
+        end = inner.read_column("end")
+        is_inside = self.builder.test_between(end, end, self._read_column(inner, "period_end"))
+        window = self._build_window(nodes[0], inner.apply_filter(is_inside), scope)
+        assert isinstance(window, Window)
+        return window.test_overlap(self._scanner.rank_periods(inner))
+
+    def _build_window(self, node: Node, inner: Relation, scope: Relation) -> Relation | Window:
         """With one current event per patient, a window is an ordinary filter."""
         builder, (source, *bounds) = self.builder, node.operands
-        inner, equalities = self._plan_events(source, scope.support), []
+        equalities = []
         limits: dict[Vector, dict[str, Vector]] = {
             inner.read_column(name): {} for name in DATE_COLUMNS
         }
@@ -260,7 +334,9 @@ class _Planner:
         while source.fields and not isinstance(source.operation, ops.Window):
             selection, source = source.operation, source.operands[0]  # The innermost one decides.
         events = (
-            self._build_window(source, scope) if source.fields else self._plan_events(source, ())
+            self._build_window(source, self._plan_events(source.operands[0], scope.support), scope)
+            if source.fields
+            else self._plan_events(source, ())
         )
         is_last = isinstance(selection, ops.Last)
         if selection is not None and isinstance(events, Window):
@@ -315,14 +391,16 @@ class _Planner:
                 )
                 return builder.test_range(flags, 0, 0) if negated else flags
             case ops.And() | ops.Or():  # Each result is combined while it is in a cache.
-                extreme = MINIMUM if isinstance(node.operation, ops.And) else MAXIMUM
-                flags_in_order = (self._plan_value(operand, scope) for operand in operands)
+                is_conjunction = isinstance(node.operation, ops.And)
+                groups = existence.group_terms(operands, is_conjunction, self._uses)
+                flags_in_order = (self._plan_terms(it, is_conjunction, scope) for it in groups)
+                extreme = MINIMUM if is_conjunction else MAXIMUM
                 return reduce(partial(builder.select_extreme, extreme), flags_in_order)
             case ops.If() | ops.Least() | ops.Greatest():
                 scale = node.value_type.scale
                 values = [self._plan_scaled_value(operand, scope, scale) for operand in operands]
-            case ops.InRanges() if _is_existence_test(node):
-                values = [self._test_existence(operands[0].operands[0])]
+            case ops.InRanges() if existence.is_existence_test(node):
+                values = [self._test_existence(existence.get_tested_events(node), scope)]
             case ops.HasCode():
                 values = [self._plan_value(operands[0], scope)]
             case _:
@@ -378,13 +456,6 @@ class _Planner:
         return builder.add_vector(
             "test_bounds", FLAGS, values[0], parameters=(negated, null), reference=reference
         )
-
-
-def _is_existence_test(node: Node) -> bool:
-    """Return whether `node` has one result for all positive counts of uncorrelated events."""
-    assert isinstance(node.operation, ops.InRanges)
-    limits = [(low or 0) <= 1 and (high or 0) <= 0 for low, high in node.operation.ranges]
-    return isinstance(node.operands[0].operation, ops.Count) and not node.fields and all(limits)
 
 
 def _is_first_era(node: Node) -> bool:

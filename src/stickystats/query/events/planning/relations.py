@@ -227,7 +227,7 @@ def unite_relations(relations: Sequence[Relation]) -> Relation:
         return events
     join_vectors = builder.concatenate_vectors
     columns = LazyColumns(
-        lambda name: join_vectors([it.read_column(name) for it in parts.values()])
+        lambda name: join_vectors([_read_united_column(it, name) for it in parts.values()])
     )
     return Relation(
         builder,
@@ -237,6 +237,13 @@ def unite_relations(relations: Sequence[Relation]) -> Relation:
         tuple(dict.fromkeys([scan for part in parts.values() for scan in part.support])),
         all(part.has_stored_starts for part in parts.values()),
     )
+
+
+def _read_united_column(events: Relation, name: str) -> Vector:
+    """Only an absent event has a null start. With any, sorted events would be sorted again."""
+    values = events.read_column(name)
+    is_start = name in DATE_COLUMNS and values is events.read_column("start")
+    return events.builder.replace_nulls(values, values.low) if is_start else values
 
 
 def _is_scan_order(values: Vector) -> bool:

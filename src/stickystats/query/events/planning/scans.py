@@ -64,19 +64,21 @@ class Scanner:
             )
         return unite_relations(parts or [self._scan_index(table, 0, None, support)])
 
+    def rank_periods(self, events: Relation) -> Vector:
+        """Return, per event, the index after the last period that starts no later than it."""
+        periods = self._scan_periods(events.support)
+        sequence = SortedValues(periods.patients, [], periods.read_column("start"))
+        days = events.read_column("start")
+        return rank_limits(self._builder, sequence, events.patients, [], days, is_inclusive=True)
+
     def read_period_column(self, events: Relation, name: str) -> Vector:
-        builder, table = (
-            self._builder,
-            self._schema.find_table(self._schema.observation_periods or ""),
-        )
-        assert table is not None
-        periods, days = self.scan_table(table, {}, events.support), events.read_column("start")
+        builder = self._builder
+        periods, days = self._scan_periods(events.support), events.read_column("start")
         dates, index = list(map(periods.read_column, DATE_COLUMNS)), PERIOD_COLUMNS.index(name)
         if events.has_one_element:
             is_inside = builder.test_between(periods.broadcast_values(days), *dates)
             return periods.apply_filter(is_inside).find_extreme(MAXIMUM, dates[index])
-        sequence = SortedValues(periods.patients, [], dates[0])
-        stops = rank_limits(builder, sequence, events.patients, [], days, is_inclusive=True)
+        stops = self.rank_periods(events)
         patients, *dates = (
             builder.gather_values(values, stops, -1, NULL) for values in (periods.patients, *dates)
         )
@@ -87,6 +89,11 @@ class Scanner:
         values = builder.select_values(is_inside, dates[index])
         values.is_ascending |= days.is_ascending  # Periods do not overlap.
         return values
+
+    def _scan_periods(self, support: Support) -> Relation:
+        table = self._schema.find_table(self._schema.observation_periods or "")
+        assert table is not None
+        return self.scan_table(table, {}, support)
 
     def _scan_index(
         self, table: EventTable, index_number: int, bounds: CodeBounds | None, support: Support

@@ -58,14 +58,30 @@ def _pack_keys(
     builder: VectorBuilder, patients: Vector, keys: Sequence[SortKey]
 ) -> list[tuple[Vector, int]]:
     """Return each word and its number of bits, with the most significant first."""
-    words = [(patients, PATIENT_BITS)]
+    words, zeros = [(patients, PATIENT_BITS)], builder.fill_constant(patients.domain, 0)
     for key in keys:
-        if words[-1][1] + key.bit_count > _WORD_BITS:
-            words.append((builder.fill_constant(patients.domain, 0), 0))
+        while (shift := words[-1][1] + key.bit_count - _WORD_BITS) > 0:
+            word, bit_count = words.pop()
+            if bit_count < _WORD_BITS:
+                high_key, key = _split_key(builder, key, shift)
+                word = _append_bits(builder, word, high_key, 0, high_key.bit_count)
+            words += (word, _WORD_BITS), (zeros, 0)
         word, bit_count = words.pop()
         word = _append_bits(builder, word, key, key.low, key.bit_count)
         words.append((word, bit_count + key.bit_count))
     return words
+
+
+def _split_key(builder: VectorBuilder, key: SortKey, low_bit_count: int) -> list[SortKey]:
+    """Return a key for the high bits, and one for the low ones."""
+    zeros, keys = builder.fill_constant(key.values.domain, 0), []
+    offsets = _append_bits(builder, zeros, key, key.low, 0)
+    for shift, bit_count in ((low_bit_count, key.bit_count - low_bit_count), (0, low_bit_count)):
+        mask = (1 << bit_count) - 1
+        parameters = (0, shift, mask, 0)
+        bits = builder.add_vector("extract_bits", (0, mask, False), offsets, parameters=parameters)
+        keys.append(SortKey(bits, 0, mask))
+    return keys
 
 
 def sort_elements(builder: VectorBuilder, patients: Vector, keys: Sequence[SortKey]) -> Vector:
@@ -119,37 +135,65 @@ def rank_limits(
     """Return, per (patient, groups, limit), the index of the first element not below it.
 
     With `is_inclusive`, it is the first one above it. Either comes after the null values. A null
-    limit gives an undefined index, but if `limits` and `patients` ascend, and there are no
-    `groups`, so do all results.
+    limit gives an undefined index.
     """
     low, high = inner.values.low, inner.values.high
-    bit_count = (high - low + 3).bit_length()  # No word is all ones, which rank_keys reserves.
     limit_key = SortKey(limits, low - is_inclusive, high + 1 - is_inclusive)
-    key = SortKey(inner.values, low - 1, high + 1)
-    if (
-        not groups
-        and patients.is_ascending
-        and limits.is_ascending
-        and PATIENT_BITS + bit_count <= _WORD_BITS
-    ):
-        words = _append_bits(builder, inner.patients, key, key.low, bit_count)
-        targets = _append_bits(builder, patients, limit_key, limit_key.low - 1, bit_count)
-        if limits.nullable and patients.domain is not PATIENTS:
-            targets = builder.accumulate_maxima(targets)
-        return builder.add_vector("rank_keys", INDEXES, targets, words)
-    # Sort the limits together with the elements. A limit precedes the elements that equal it.
+    key = SortKey(inner.values, low - 1, high + 2)  # The ranks' kernels reserve a word of all ones.
+    group_pairs = list(zip(groups, inner.groups, strict=True))
+    # A null is below each value of either side.
+    group_limits = [(min(x.low, y.low) - 1, max(x.high, y.high)) for x, y in group_pairs]
+    inner_keys, outer_keys = (
+        [SortKey(values, *pair) for values, pair in zip(side, group_limits, strict=True)]
+        for side in (inner.groups, groups)
+    )
+    bit_count = PATIENT_BITS + sum([item.bit_count for item in (*inner_keys, key)])
+    if bit_count > 2 * _WORD_BITS or any(it.high - it.low >= MAX_INDEX for it in inner_keys):
+        return _rank_by_joint_sort(builder, inner, patients, group_pairs, limit_key, is_inclusive)
+    words = [word for word, _ in _pack_keys(builder, inner.patients, [*inner_keys, key])]
+    if bit_count <= _WORD_BITS and not groups:
+        targets = [_append_bits(builder, patients, limit_key, limit_key.low - 1, key.bit_count)]
+    else:
+        zeros = builder.fill_constant(patients.domain, 0)
+        offsets = _append_bits(builder, zeros, limit_key, limit_key.low - 1, 0)
+        outer_keys.append(SortKey(offsets, 0, key.high - key.low))
+        targets = [word for word, _ in _pack_keys(builder, patients, outer_keys)]
+    # A running maximum replaces null limits, but only within the last word.
+    is_split = bit_count - key.bit_count < _WORD_BITS < bit_count
+    is_ascending = limits.is_ascending and not (limits.nullable and is_split)
+    # All windows with ascending limits share this order.
+    order_keys = [item for values in groups for item in build_sort_keys(builder, values)]
+    order = sort_elements(builder, patients, order_keys + [limit_key] * (not is_ascending))
+    targets = [builder.gather_values(word, order) for word in targets]
+    if is_ascending and limits.nullable:
+        targets[-1] = (
+            builder.add_vector("find_group_maxima", INDEXES, *targets)
+            if targets[1:]
+            else builder.accumulate_maxima(targets[0])
+        )
+    kernel = "rank_pairs" if words[1:] else "rank_keys"
+    ranks = builder.add_vector(kernel, INDEXES, *targets, *words)
+    return builder.scatter_values(ranks, order, patients.domain)
+
+
+def _rank_by_joint_sort(
+    builder: VectorBuilder,
+    inner: SortedValues,
+    patients: Vector,
+    group_pairs: list[tuple[Vector, Vector]],
+    limit_key: SortKey,
+    is_inclusive: bool,
+) -> Vector:
+    """As `rank_limits`, for keys of any length. A limit precedes the elements that equal it."""
     zeros, ones = (
         builder.fill_constant(patients.domain, 0),
         builder.fill_constant(inner.patients.domain, 1),
     )
     targets = _append_bits(builder, zeros, limit_key, -is_inclusive, 0)
     join_vectors = builder.concatenate_vectors
-    keys = [
-        item
-        for pair in zip(groups, inner.groups, strict=True)
-        for item in build_sort_keys(builder, join_vectors(pair))
-    ]
-    keys.append(key._replace(values=join_vectors([targets, inner.values])))
+    keys = [item for pair in group_pairs for item in build_sort_keys(builder, join_vectors(pair))]
+    values = join_vectors([targets, inner.values])
+    keys.append(SortKey(values, inner.values.low - 1, inner.values.high + 1))
     order = sort_elements(builder, join_vectors([patients, inner.patients]), keys)
     counts = builder.accumulate_sums(builder.gather_values(join_vectors([zeros, ones]), order))
     return builder.scatter_values(counts, order, patients.domain)

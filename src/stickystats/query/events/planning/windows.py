@@ -65,6 +65,41 @@ class Window(NamedTuple):
     def apply_filter(self, flags: Vector) -> "Window":
         return self._replace(inner=self.inner.apply_filter(flags))
 
+    def test_existence(self) -> Vector:
+        builder, first, last = self.builder, self.intervals[0], self.intervals[-1]
+        if not self.equalities and len(self._list_limits()) == 1:  # This needs no sort.
+            extreme = MAXIMUM if first.low else MINIMUM
+            best = self.outer.broadcast_values(self.inner.find_extreme(extreme, first.values))
+            return builder.test_between(best, first.low or best, first.high or best)
+        if first is not last and not (self.equalities or first.low or last.high):
+            return self.test_overlap(self.inner.patients)
+        low, high = first.low, first.high
+        if first is last and low and high and low.is_ascending and not high.is_ascending:
+            # Ranking `high` would sort the outer events. The first event from `low` on decides.
+            values = self.inner.mask_values(first.values)
+            ranges = self._find_ranges(Interval(values, low, None))
+            values = builder.gather_values(values, ranges.order)
+            best = builder.gather_values(values, ranges.starts, fallback=NULL)
+            is_reached = builder.test_between(best, best, high)
+            return builder.intersect_masks(self._test_ranges(ranges), is_reached)
+        return builder.test_range(
+            self._replace(inner=self.inner.remove_repeats()).count_events(), 1
+        )
+
+    def test_overlap(self, groups: Vector) -> Vector:
+        """As `test_existence`, with two intervals, and without the upper limit of the last one.
+
+        Among the inner events with one value of `groups`, each range of the first interval must be
+        a prefix.
+        """
+        builder, (first, last) = self.builder, self.intervals
+        ranges, ends = self._find_ranges(first), self.inner.mask_values(last.values)
+        operands = [builder.gather_values(item, ranges.order) for item in (groups, ends)]
+        maxima = builder.add_vector("find_group_maxima", ends.extent, *operands)
+        best = builder.gather_values(maxima, ranges.stops, -1, NULL)
+        is_reached = builder.test_between(best, last.low or best, best)
+        return builder.intersect_masks(self._test_ranges(ranges), is_reached)
+
     def count_events(self) -> Vector:
         return self._add_terms(self.inner.weights)
 
@@ -109,13 +144,9 @@ class Window(NamedTuple):
             ranges = ranges._replace(starts=self._find_first_reaching(ranges.order, last))
         else:
             return self._search_event([*build_sort_keys(builder, start), *tie_keys], is_last)
-        lengths = builder.subtract_values(
-            ranges.stops, ranges.starts, (-MAX_INDEX, MAX_INDEX, False)
-        )
-        is_found = builder.intersect_masks(builder.test_range(lengths, 1), self._test_limits())
         positions = ranges.stops if is_last else ranges.starts
         return builder.select_values(
-            is_found, builder.gather_values(ranges.order, positions, -is_last, 0)
+            self._test_ranges(ranges), builder.gather_values(ranges.order, positions, -is_last, 0)
         )
 
     def _find_first_reaching(self, order: Vector, interval: Interval) -> Vector:
@@ -137,6 +168,12 @@ class Window(NamedTuple):
         """A window with a null limit is empty."""
         limits = self._list_limits() + [outer for _, outer in self.equalities]
         return reduce(self.builder.intersect_masks, map(self.builder.test_range, limits))
+
+    def _test_ranges(self, ranges: _Ranges) -> Vector:
+        """Return whether each range has an element."""
+        builder, extent = self.builder, (-MAX_INDEX, MAX_INDEX, False)
+        lengths = builder.subtract_values(ranges.stops, ranges.starts, extent)
+        return builder.intersect_masks(builder.test_range(lengths, 1), self._test_limits())
 
     def _find_ranges(self, interval: Interval, tie_keys: Sequence[SortKey] = ()) -> _Ranges:
         """A range is undefined unless `_test_limits` holds."""

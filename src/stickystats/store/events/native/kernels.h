@@ -169,6 +169,7 @@ static const Kernel kernels[] = {
     DECLARE(sort_keys, "aa", 8),
     DECLARE(sort_indexes, "aa", 8),
     DECLARE(rank_keys, "aab", 0),
+    DECLARE(rank_pairs, "aaabb", 0),
     DECLARE(find_group_maxima, "aaa", 0),
     DECLARE(mark_distinct, "aaa", 0),
     DECLARE(merge_eras, "aaaa", 0),

@@ -115,32 +115,47 @@ KERNEL(sort_keys) { return sort_vector(step, context, false); }
 KERNEL(sort_indexes) { return sort_vector(step, context, true); }
 
 /* Counts the keys below each target. Both ascend. Each iteration compares LANE_COUNT targets with
- * as many keys, and then advances in one of the two vectors. */
-KERNEL(rank_keys) {
+ * as many keys, and then advances in one of the two vectors. With `has_pairs`, each key and target
+ * has a more significant word in the preceding operand, which is not negative. */
+INLINE bool rank_words(Step *step, bool has_pairs) {
     OUTPUT;
-    INPUT(targets, 0);
-    INPUT(keys, 1);
-    size_t key_count = step->operands[1]->length, target_index = 0, key_index = 0;
+    INPUT(high_targets, 0);
+    INPUT(targets, has_pairs);
+    INPUT(high_keys, 1 + has_pairs);
+    INPUT(keys, 1 + 2 * has_pairs);
+    size_t key_count = step->operands[1 + has_pairs]->length, target_index = 0, key_index = 0;
     Lanes max_keys = LANES(keys + key_count) = (Lanes){0};
     FOR_EACH_LANES(row, key_count) max_keys = get_maxima(max_keys, LANES(keys + row));
     if (get_lane_maximum(max_keys) == MAX_VALUE)
         return false; /* The sentinels would not stop the loop. */
     LANES(targets + step->length) = LANES(keys + key_count) = fill_lanes(MAX_VALUE);
+    LANES(high_targets + step->length) = LANES(high_keys + key_count) = fill_lanes(MAX_VALUE);
     Lanes ranks = {0};
     FOR_EACH(iteration, step->length / LANE_COUNT + 1 + key_count / LANE_COUNT) {
-        Lanes lanes = *(Lanes *)(targets + target_index), counts[2] = {0};
+        Lanes lanes = LANES(targets + target_index), counts[2] = {0};
+        Lanes high_lanes = LANES(high_targets + target_index);
 #pragma GCC unroll 8
-        for (size_t lane = 0; lane < LANE_COUNT; lane++)
-            counts[lane % 2] += lanes > keys[key_index + lane];
+        for (size_t lane = 0; lane < LANE_COUNT; lane++) {
+            Lanes is_below = lanes > keys[key_index + lane];
+            if (has_pairs) is_below = high_lanes > high_keys[key_index + lane] + is_below;
+            counts[lane % 2] += is_below;
+        }
         ranks -= counts[0] + counts[1];
-        *(Lanes *)(output + target_index) = ranks;
-        size_t mask =
-            expand_flag(keys[key_index + LANE_COUNT - 1] < targets[target_index + LANE_COUNT - 1]);
+        LANES(output + target_index) = ranks;
+        size_t last_key = key_index + LANE_COUNT - 1, last_target = target_index + LANE_COUNT - 1;
+        size_t mask = expand_flag(keys[last_key] < targets[last_target]);
+        if (has_pairs) {
+            Value key = high_keys[last_key], target = high_targets[last_target];
+            mask = (size_t)select_less(key, target, -1, select_less(target, key, 0, (int64_t)mask));
+        }
         key_index += LANE_COUNT & mask, target_index += LANE_COUNT & ~mask;
         ranks = (ranks & (Value)mask) | (Value)(key_index & ~mask);
     }
     return true;
 }
+
+KERNEL(rank_keys) { return rank_words(step, false); }
+KERNEL(rank_pairs) { return rank_words(step, true); }
 
 /* Returns the greatest value so far in each group of neighbours. */
 KERNEL(find_group_maxima) {
