@@ -1,4 +1,4 @@
-"""python -m benchmarks.event_scan {sql,circe,patient} --directory DIRECTORY"""
+"""python -m benchmarks.event_scan {sql,circe,patient,scattered} --directory DIRECTORY"""
 
 import argparse
 from pathlib import Path
@@ -6,8 +6,14 @@ from pathlib import Path
 from benchmarks.event_scan.against_circe import compare_definitions
 from benchmarks.event_scan.against_sql import compare_queries
 from benchmarks.event_scan.patient_time import check_patient_time
+from benchmarks.event_scan.scattered_patient import check_scattered_patient
 
-COMMANDS = {"sql": compare_queries, "circe": compare_definitions, "patient": check_patient_time}
+COMMANDS = {
+    "sql": compare_queries,
+    "circe": compare_definitions,
+    "patient": check_patient_time,
+    "scattered": check_scattered_patient,
+}
 
 
 def main():

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from stickystats.coordinator.server.canonicalization import canonicalize_body
 from stickystats.query.errors import TooCostly
 from stickystats.query.events import limits, work
+from stickystats.query.events.compiler import Compiler
+from stickystats.query.events.graph import Graph
 from stickystats.query.events.planning import indexes
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
 from stickystats.query.schema.model import encode_schema
@@ -100,3 +102,12 @@ def test_costly_request_keeps_its_identity_for_a_repeat(monkeypatch):
     costly = canonicalize_body(*arguments)
     assert "work per patient" in costly.size_error
     assert replace(costly, size_error="") == accepted
+
+
+def test_a_set_of_source_codes_costs_a_run_per_code_and_a_segment_per_event():
+    def get_work(condition):
+        node = Compiler(Graph(SCHEMA), {}, {}).compile_value(f"exists(drugs x WHERE {condition})")
+        return work.check_event_work([node], SCHEMA)
+
+    works = list(map(get_work, ["x.code = '1'", "x.source_code = '1'", "x.code <> '1'"]))
+    assert 2 * works[0] < works[1] < works[2] / 2

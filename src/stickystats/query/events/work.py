@@ -44,8 +44,9 @@ _SCAN_WORK = 1000.0  # Selecting no segment in one more batch.
 _STEP_WORK = 100.0  # Starting a kernel in one more batch.
 _ROW_CODE_WORK = 62.0  # Per code of a `codes` column, and set.
 _SEARCH_STEP_WORK = 0.9  # Per element.
-# Per segment. The first is selecting it, and a segment of its own run also misses the caches.
-_SELECTION_WORK, _SUPPORT_WORK, _RUN_WORK, _RUN_COLUMN_WORK = 3.0, 1.0, 45.0, 8.0
+# Per segment. The first is selecting it. A short one also misses the caches in each column.
+_SELECTION_WORK, _SUPPORT_WORK, _COLUMN_MISS_WORK = 3.0, 1.0, 8.0
+_RUN_WORK, _LATER_INDEX_WORK = 45.0, 6.0  # A later index is read without vector instructions.
 
 
 class _KernelWork(NamedTuple):
@@ -102,9 +103,9 @@ def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
         defaultdict[Domain, float](float),
         defaultdict[Domain, float](float),
     )
-    is_wide, run_works, fixed_work = (
+    is_wide, miss_works, fixed_work = (
         any(vector.is_wide for vector in program),
-        dict[Domain, float](),
+        defaultdict[Domain, float](float),
         0.0,
     )
     positions: dict[Vector, int] = {}  # Of the last step that read or wrote each one.
@@ -121,9 +122,7 @@ def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
         if work.segment:
             scan = vector.domain if vector.domain.table else last_domain
             segment_works[scan] += factor * work.segment
-            run_works[scan] = run_works.get(scan, _RUN_WORK) + _RUN_COLUMN_WORK * bool(
-                vector.reference
-            )
+            miss_works[scan] += _COLUMN_MISS_WORK * bool(vector.reference)
         if vector.reference and vector.reference.kind == "code_ids":
             fixed_work += _get_search_work(vector.reference.bounds, schema)
         if vector.reference and vector.reference.kind == "patient_codes":
@@ -140,13 +139,17 @@ def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
         if domain.table:
             segment_work = _SELECTION_WORK + segment_works[domain]
             segment_work += _SEGMENT_RELOAD_WORK * (len(domains) > _CACHED_SCAN_COUNT)
-            run_work = segment_work + run_works.get(domain, _RUN_WORK)
+            short_work = segment_work + miss_works[domain] + _LATER_INDEX_WORK * domain.index_number
             fixed_work += _SCAN_WORK + 2 * _get_search_work(domain.bounds or (), schema)
             if (short_count := domain.count_short_segments()) is None:
-                event_works[domain] += run_work  # Each event can be a segment.
+                event_works[domain] += short_work  # Each event can be a segment.
             else:
                 event_works[domain] += segment_work / SEGMENT_LENGTH
-                fixed_work += short_count * run_work
+                fixed_work += short_count * short_work
+            if (run_count := domain.count_runs()) is None:
+                event_works[domain] += _RUN_WORK
+            else:
+                fixed_work += run_count * _RUN_WORK
     # The patient can cause one more block or batch, whose vectors have all patients of a block.
     patient_work = event_works[PATIENTS] * (
         _UNCACHED_FACTOR if len(program) > _CACHED_STEP_COUNT else 1

@@ -36,10 +36,14 @@ class Domain:
         """Whether a scan has one code, and so is in the order of patient and start."""
         return self.index_number == 0 and self.code_count == 1
 
+    def count_runs(self) -> int | None:
+        """Return the most runs that one patient adds, or None if each event can add one."""
+        is_limited = self.code_count is not None and self.code_count <= self.max_count
+        return self.code_count if is_limited else None
+
     def count_short_segments(self) -> int | None:
         """Return the most segments of one patient that are not full, or None if all can be."""
-        is_limited = self.code_count is not None and self.code_count <= self.max_count
-        return self.code_count if is_limited and self.index_number == 0 else None
+        return self.count_runs() if self.index_number == 0 else None
 
     def __reduce__(self) -> str | tuple[object, ...]:
         """A site plans in a worker process, and domains are compared by identity."""

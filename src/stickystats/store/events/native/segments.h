@@ -37,7 +37,10 @@ INLINE bool open_column(const Step *step, const Context *context, Column *column
 
 /* Returns the segment's first bit. */
 INLINE size_t open_segment(Column column, const uint32_t *position) {
-    __builtin_prefetch(column.bytes + position[PREFETCH_SEGMENTS] * column.width / 8 + 15);
+    /* A segment's values can span two cache lines, and each kernel reads all that it can have. */
+    const uint8_t *later_bytes = column.bytes + position[PREFETCH_SEGMENTS] * column.width / 8;
+    __builtin_prefetch(later_bytes);
+    __builtin_prefetch(later_bytes + (column.width == 16 ? 15 : column.width + 15));
     return *position * column.width;
 }
 
