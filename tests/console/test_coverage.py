@@ -35,8 +35,7 @@ def test_steps_include_or_exclude_and_state_what_happens_to_nulls(page, network)
         expect(condition).to_have_accessible_description(re.compile(expected_message))
     condition.fill("age >= 20")
     for number, action, text in ((2, "exclude", "ward = 'east'"), (3, "include", "ward <> '-2+3'")):
-        # The previous condition's check can move the button during a click.
-        get_button(page, "Add step").press("Enter")
+        get_button(page, "Add step").click()
         page.get_by_label(f"Step {number}", exact=True).select_option(action)
         page.get_by_label(f"Condition {number}").fill(text)
     page.get_by_label("Value").fill("10")

@@ -41,7 +41,6 @@ def test_histogram_is_estimated_released_and_downloaded(page, network):
     expect(page.get_by_role("alert")).to_contain_text("did you mean 'age'?")
     expect(page.get_by_role("button", name="Release", exact=True)).to_be_disabled()
     page.get_by_label("Where").fill("age > 17")
-    expect(page.get_by_text("did you mean")).to_have_count(0)  # Its removal moves the button.
     page.get_by_role("button", name="Add axis").click()
     page.get_by_label("Group by").last.select_option("age")
     page.get_by_label("Edges").last.fill("18, 65, 121")

@@ -113,8 +113,11 @@ def test_click_directly_after_the_confirmation_opens_is_ignored(page, network):
     sign_in(page, network.url, network.token)
     page.get_by_label("Where").fill("age = 1 AND age = 2")
     wait_for_estimate(page)
-    # No timer fires, so the second click follows the first at once on any machine.
-    page.evaluate("() => { window.setTimeout = () => 0; }")
+    # No timer with a delay fires, so the second click follows the first at once on any machine.
+    page.evaluate("""() => {
+      const { setTimeout } = window;
+      window.setTimeout = (callback, delayMs) => (delayMs ? 0 : setTimeout(callback));
+    }""")
     get_button(page, "Release").click()
     box = page.get_by_role("button", name="Spend").bounding_box()
     page.mouse.click(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)

@@ -1,5 +1,6 @@
 // Calls to the API: errors, failover, retries and polling.
 
+import { waitForPointerRelease } from "../ui/pointer.js";
 import { callReplica, getOrigins, reportAnswer, reportOutage } from "./replicas.js";
 import { getSessionSignal, getToken, isCurrentToken, signOut } from "./session.js";
 
@@ -53,7 +54,9 @@ export async function callApi(path, options = {}) {
     headers["Call-Id"] = callIds.next().value;
     const response = await callReplica(origin, path, request);
     if (response) error = response.status < 300 ? null : await readError(response);
-    else reportOutage(error);
+    await waitForPointerRelease();
+    signal.throwIfAborted();
+    if (!response) reportOutage(error);
     if (error?.code === "unavailable") continue;
     reportAnswer(origin, origin !== origins[0]);
     if (!error) return response;
@@ -71,6 +74,7 @@ export async function callApi(path, options = {}) {
 export async function fetchJson(path, options = {}) {
   const signal = addSessionSignal(options.signal);
   const text = await (await callApi(path, options)).blob.text();
+  await waitForPointerRelease();
   signal.throwIfAborted();
   return JSON.parse(text);
 }
@@ -83,6 +87,7 @@ export async function waitForDelay(delayMs, signal) {
   signal.addEventListener("abort", resolve);
   await promise;
   signal.removeEventListener("abort", resolve);
+  await waitForPointerRelease();
   signal.throwIfAborted();
 }
 

@@ -1,5 +1,7 @@
 // Element builders. A string child always becomes a text node.
 
+import { waitForPointerRelease } from "./pointer.js";
+
 const flattenChildren = (children) =>
   children.flat(Infinity).filter((child) => child instanceof Node || (child ?? false) !== false);
 
@@ -66,9 +68,10 @@ export const yieldToBrowser = () => new Promise((resolve) => setTimeout(resolve)
 export function createDeferred(render) {
   const container = createElement("div.stack.deferred");
   const observer = new IntersectionObserver(
-    (entries) => {
+    async (entries) => {
       if (!entries.some((entry) => entry.isIntersecting)) return;
       observer.disconnect();
+      await waitForPointerRelease();
       setChildren(container, render());
     },
     { rootMargin: "50%" },
