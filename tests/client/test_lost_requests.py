@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from stickystats.client.client import Client
-from stickystats.client.errors import NotFound, Unauthenticated
+from stickystats.client.errors import NotFound, RolledBack, Unauthenticated
 
 PENDING = Mock(status=202, headers={}, body=b'{"id": "%s", "waiting_for": []}' % (b"a" * 64))
 
@@ -16,6 +16,8 @@ PENDING = Mock(status=202, headers={}, body=b'{"id": "%s", "waiting_for": []}' %
         ([PENDING, NotFound, Unauthenticated], ["POST", "GET", "POST"]),
         ([PENDING, NotFound, PENDING, NotFound], ["POST", "GET", "POST", "GET"]),
         ([NotFound], ["POST"]),
+        ([PENDING, RolledBack, NotFound], ["POST", "GET", "POST"]),
+        ([PENDING, RolledBack, PENDING, RolledBack, NotFound], ["POST", "GET"] * 2 + ["POST"]),
     ],
 )
 def test_lost_request_is_sent_again_once_with_its_key(monkeypatch, responses, expected_methods):

@@ -497,17 +497,15 @@ class Client:
                     deadline_s=min(deadline_s, retry_deadline_s),
                     is_hedged=True,
                 )
-            except RolledBack:
+            except (RolledBack, NotFound) as error:
                 method, path, body, headers = first_request
                 if method == "GET":
                     raise
-                pending = None
-                continue
-            except NotFound:  # A rollback leaves no record of a request that no site received.
-                method, path, body, headers = first_request
-                if method == "GET" or pending is None or pending.id in lost_ids:
-                    raise
-                lost_ids.add(pending.id)
+                # A rollback leaves no record of a request that no site received.
+                if isinstance(error, NotFound):
+                    if pending is None or pending.id in lost_ids:
+                        raise
+                    lost_ids.add(pending.id)
                 pending = None
                 continue
             except (Unavailable, RateLimited) as error:
