@@ -70,6 +70,50 @@ def is_threshold_refusal(history: History, call: Call, site: str, start_s: float
     return is_changed and match is not None and int(match[1]) < int(match[2])
 
 
+def is_raised_threshold_refusal(history: History, call: Call) -> bool:
+    """Return whether each refusing site raised its t while this admission of the request was open.
+
+    This is stricter than `is_threshold_refusal`, for runs without a restore or roster change.
+    """
+    sites = call.fields.get("sites") if call.fields.get("code") == "site_policy" else None
+    start_s = _get_admission_start_s(history, call)
+
+    def has_raised_threshold(site: str) -> bool:
+        return any(
+            int(action.value) > int(earlier_value)
+            for action in history.actions["pooled", site]
+            if start_s < action.end_s and action.start_s < call.end_s
+            for earlier_value in history.get_possible_values(
+                "pooled", site, start_s, action.start_s
+            )
+        )
+
+    return bool(sites) and all(
+        is_threshold_refusal(history, call, site, start_s) and has_raised_threshold(site)
+        for site in sites
+    )
+
+
+def _get_admission_start_s(history: History, refusal: Call) -> float:
+    """A GET reads the outcome of its release's latest POST, and a POST can join an open request."""
+    posts = history.get_posts(refusal)
+    admitted_posts = [
+        post
+        for post in posts
+        if post.release_id == refusal.release_id and post.start_s < refusal.start_s
+        if post.status == 202 or post.fields.get("code") == "site_policy"
+    ]
+    latest = refusal
+    if refusal.method == "GET":
+        latest = max(admitted_posts, key=lambda post: post.start_s, default=refusal)
+    return min(
+        call.start_s
+        for call in (latest, *posts)
+        if None in (call.release_id, latest.release_id) or call.release_id == latest.release_id
+        if call is latest or history.may_be_open(call, latest.start_s, refusal.end_s)
+    )
+
+
 def check_pooled_totals_are_sticky(history: History) -> Iterator[str]:
     results_by_definition: dict[str, Json] = {}
     for release, _, result in iterate_results(history):

@@ -29,7 +29,7 @@ from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
 from tests.faults import analysts, events, stewards
 from tests.faults.history import History
 from tests.faults.injector import RECOVERY_TIMEOUT_S, Injector
-from tests.faults.pooled_checks import is_threshold_refusal
+from tests.faults.pooled_checks import is_raised_threshold_refusal
 from tests.faults.record import Call, read_record
 from tests.faults.recorder import Options, Recorder
 from tests.faults.rolling_upgrade import (
@@ -49,7 +49,6 @@ from tests.support.released_build import (
 
 ORDERS = ("coordinator_first", "sites_first", "random")
 UPGRADE_MESSAGE = f"needs protocol version {MAX_PROTOCOL_VERSION}"
-CLIENT_TIMEOUT_S = 120.0  # In version 0.7.0, large requests queue behind those with events.
 _publish_snapshot = operations.publish_snapshot
 _cancel_release = analysts.Analysts._cancel_release
 
@@ -157,13 +156,8 @@ class ReleasedUpgrade:
 def list_unprovoked_failures(record_directory: Path) -> list[Call]:
     """The scenario's stewards raise `max_colluding`, which refuses a pooled request in progress."""
     history = History(read_record(record_directory))
-
-    def is_provoked(call: Call) -> bool:
-        sites = call.fields.get("sites") if call.fields.get("code") == "site_policy" else None
-        start_s = min((post.start_s for post in history.get_posts(call)), default=call.start_s)
-        return bool(sites) and all(is_threshold_refusal(history, call, x, start_s) for x in sites)
-
-    return [call for call in list_failed_calls(record_directory) if not is_provoked(call)]
+    calls = list_failed_calls(record_directory)
+    return [call for call in calls if not is_raised_threshold_refusal(history, call)]
 
 
 def run_released_upgrade(
@@ -180,7 +174,6 @@ def run_released_upgrade(
         patch.object(processes, "get_node_command", upgrade.get_node_command),
         patch.object(operations, "publish_snapshot", upgrade.publish_snapshot),
         patch.dict(analysts.BEHAVIOUR_WEIGHTS, use_python_client=PYTHON_CLIENT_WEIGHT),
-        patch.object(analysts, "CLIENT_TIMEOUT_S", CLIENT_TIMEOUT_S),
         patch.object(analysts.Analysts, "_cancel_release", lambda *x: upgrade.cancel_release(*x)),
         # The previous release has neither.
         patch.object(analysts, "TOTALS_VIEW_PROBABILITY", 0),
