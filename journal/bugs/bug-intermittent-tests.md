@@ -8,9 +8,9 @@ that depend on chance, besides those that the product caused in the [fault run](
 | `test_decoder_raises_only_its_declared_errors[entry]` | Its strategy passed positional arguments to a struct that takes only keywords. One of about 60 entry types has one, so 100 examples rarely reach it. Hypothesis draws constants from the source, so any edit changes the examples, even with a fixed seed. | Keyword arguments |
 | `test_chart_is_grouped_by_either_axis_and_exported`, in both browsers | It took every SVG line that starts with "ward " for a heading. The caption ends with "by sex and ward (rho=0.001)", and wraps at a width that follows the noisy counts. | It selects the bold lines. |
 | The fault runs, with `ConfigError` for a `node.toml` | Starting one replica listed every group's files, while the fault `lose_location` deleted a coordinator replica's directory. | It lists only its own group. |
-| `test_upgrade_under_load_and_faults_fails_no_request`, with `site_policy` | Its own steward raised `max_colluding` from 0 to 1 while a pooled request was in progress. The refusal is correct, and the promise checker found its cause, but the test allowed no refusal by a steward. | It accepts that one refusal, if the record shows that site's change during the request. |
+| `test_upgrade_under_load_and_faults_fails_no_request`, with `site_policy` | Its own steward raised `max_colluding` from 0 to 1 while a pooled request was in progress. The refusal is correct, and the promise checker found its cause, but the test allowed no refusal by a steward. | It accepts that one refusal, if the record shows that the site raised the value since the request's latest admission (`test_pooled_checks.py`). |
 | `test_study_with_an_outcome_by_keyboard_and_without_codes`, at a load average of 110 | By the code and the page's snapshot: a pause of 150 ms between keys shows a prefix's results. The arrow key waits for the last search, so Enter arrived while the field still had the focus. | It waits until a result has the focus. |
-| `test_steps_include_or_exclude_and_state_what_happens_to_nulls`, in Firefox | A click on **Add step** added none. Probably the previous error message disappeared and moved the button during the click; this was not reproduced. | It presses Enter on the button. |
+| `test_steps_include_or_exclude_and_state_what_happens_to_nulls`, in Firefox | A click on **Add step** added none. The previous error message disappeared and moved the button during the click. | [The page was fixed](bug-console-loses-click.md). |
 
 These were found by reading, and were not seen to fail:
 
