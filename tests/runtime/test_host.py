@@ -280,6 +280,20 @@ async def test_blocked_log_write_does_not_block_the_event_loop(group):
 
 
 @use_group
+async def test_follower_starts_its_sync_before_it_applies_earlier_entries(group):
+    leader = group.hosts[await group.get_leader()]
+    follower = next(host for host in group.hosts.values() if host is not leader)
+    raft, is_writing = follower._replica.raft, []
+    follower.application._on_apply = lambda *_: is_writing.append(raft._is_writing)
+    # The leader proposes this as it applies the first, so one append has it and the commit index.
+    commands = [b"second"]
+    leader.application._on_apply = lambda *_: commands and leader.group.propose(commands.pop())
+    leader.deliver_input(leader.group.propose, b"first")
+    await wait_until(lambda: is_writing)
+    assert is_writing[0]
+
+
+@use_group
 async def test_exception_of_a_background_task_stops_the_host(group):
     async def fail_task(self):
         raise RuntimeError("the task failed")

@@ -275,7 +275,12 @@ class Node:
             result = job.run()
         except PROCESS_FAILURES as error:
             return self._handle_failure(error)
-        self.call_later(self.sync_ms * self._world.random.random() / 4, job.complete, result)
+
+        def complete_job():
+            replica.request_consensus()
+            job.complete(result)
+
+        self.call_later(self.sync_ms * self._world.random.random() / 4, complete_job)
 
     def _handle_failure(self, error):
         if isinstance(error, DamagedState):

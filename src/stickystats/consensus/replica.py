@@ -4,10 +4,14 @@ For each batch of inputs, a host calls `tick`, then delivers the inputs (`receiv
 `complete_log_write`, `DiskJob.complete`, calls into the application), then calls `flush` and
 performs its output. It starts a batch no later than `get_deadline_ms`. After `DamagedState` from
 any call, it boots a new replica. For `DivergedState`, it calls `Database.mark_damaged` first.
+
+Most batches hold only messages for the application, and their flush skips the consensus steps. A
+host that adds an input other than a method of `Replica` to such a batch calls `request_consensus`.
 """
 
 import logging
 from collections.abc import Callable, Sequence
+from math import inf
 from random import Random
 from typing import Generic, Literal, TypeVar
 
@@ -21,7 +25,10 @@ from stickystats.consensus.leadership.selection import Selection
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import (
     HEADER_BYTES,
+    Acknowledgement,
+    Append,
     ApplicationMessage,
+    BaseMessage,
     Boot,
     Chunk,
     ChunkRequest,
@@ -51,6 +58,9 @@ logger = logging.getLogger(__name__)
 
 NONCE_BYTES = 16
 DISK_STALL_MS = 5000
+# No flush this close to a consensus deadline is skipped: it can move the deadline, or share the
+# timer's wake-up.
+DEADLINE_MARGIN_MS = 10
 A = TypeVar("A", bound=Application)
 State = Literal["leader", "follower", "recovering"]
 
@@ -96,6 +106,8 @@ class Replica(Generic[A]):
         self._reads = Reads(self.raft)
         self._leadership_term: int | None = None  # as last reported to the application
         self._nonce_index: int | None = None
+        self._consensus_deadline_ms = -inf
+        self._has_application_message = False  # in this batch
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
         self.machine = Machine(self.application, self._overlay, settings.max_protocol_version)
@@ -152,14 +164,21 @@ class Replica(Generic[A]):
     def send_to_replica(self, name: str, payload: bytes) -> None:
         self.raft.outbox.append((name, ApplicationMessage(payload)))
 
+    def request_consensus(self) -> None:
+        """Make the next flush run the consensus steps."""
+        self._consensus_deadline_ms = -inf
+
     def propose(self, command: bytes) -> None:
+        self.request_consensus()
         self.raft.propose(command)
 
     def request_read(self, callback: Callable[[], None]) -> None:
+        self.request_consensus()
         if not self.comparison.is_suspended:
             self._reads.add(callback)
 
     def transfer_leadership(self, successor: str | None = None) -> None:
+        self.request_consensus()
         if self.raft.leader:
             names = {successor} if successor else set(self.raft.peer_names)
             self.raft.leader.choose_successor(names - self.comparison.diverged_names)
@@ -170,6 +189,10 @@ class Replica(Generic[A]):
         return "follower" if self._leadership_term is None else "leader"
 
     def get_deadline_ms(self) -> float:
+        """Valid after a flush."""
+        return min(self._consensus_deadline_ms, self.application.get_deadline_ms())
+
+    def _compute_consensus_deadline_ms(self) -> float:
         raft, machine, reads = self.raft, self.machine, self._reads
         if (machine.applied_index < raft.commit_index and self._get_apply_count()) or (
             not reads.is_idle and reads.is_callback_due(machine.applied_index, machine.applied_term)
@@ -180,7 +203,6 @@ class Replica(Generic[A]):
             reads.deadline_ms,
             self.selection.deadline_ms,
             self.checkpoints.get_deadline_ms(),
-            self.application.get_deadline_ms(),
         )
 
     def tick(self, now_ms: float) -> None:
@@ -188,20 +210,24 @@ class Replica(Generic[A]):
         self.application.tick(now_ms)
 
     def set_connected(self, name: str, is_connected: bool) -> None:
+        self.request_consensus()
         self.raft.set_connected(name, is_connected)
         if not is_connected:
             self.versions.remove_peer(name)
         self.comparison.request_round()
 
     def set_peer_connected(self, peer: Peer, is_connected: bool) -> None:
+        self.request_consensus()
         self.selection.paths.set_connected(peer, is_connected)
         self.application.set_connected(peer, is_connected)
 
     def receive_from_peer(self, peer: Peer, payload: bytes) -> None:
         """Handle a message from another group."""
         if payload.startswith(PATH_PREFIX):
+            self.request_consensus()
             self.selection.paths.receive(peer, payload)
         else:
+            self._has_application_message = True
             self.selection.paths.record_input(peer, len(payload), self.raft.now_ms)
             self.application.receive(peer, payload)
 
@@ -220,7 +246,16 @@ class Replica(Generic[A]):
             logger.warning("dropping a consensus message from %s: %s", sender, error)
             return
         self.selection.probes.record_contact(sender)
-        if isinstance(message, Probe):
+        # In order of frequency.
+        if isinstance(message, ApplicationMessage):
+            self._has_application_message = True
+            if not self.comparison.is_suspended:
+                self.application.receive_from_replica(sender, message.payload)
+            return
+        self.request_consensus()
+        if isinstance(message, (Append, Acknowledgement)):
+            self._receive_raft_message(sender, message)
+        elif isinstance(message, Probe):
             self.selection.probes.receive_probe(sender, message)
         elif isinstance(message, ReadReply):
             self._reads.receive_reply(message)
@@ -232,23 +267,52 @@ class Replica(Generic[A]):
             pass  # Two diverged replicas would otherwise pass the leadership back and forth.
         elif isinstance(message, ReadRequest) and self.comparison.is_disputed:
             pass  # The sender may have the disputed state, and have missed the digest that differs.
-        elif isinstance(message, ApplicationMessage):
-            if not self.comparison.is_suspended:
-                self.application.receive_from_replica(sender, message.payload)
         elif isinstance(message, (ChunkRequest, Chunk)):
             if isinstance(message, Chunk) and message.term == self.raft.term:
                 self.comparison.add_dispute(message.dispute)  # A copy is as doubtful as its source.
             self.checkpoints.receive(sender, message)
         elif not isinstance(message, Keepalive):
-            self.raft.receive(sender, message)
-            if not self.raft.leader and self._leadership_term is not None:
-                self._report_leadership_loss()
+            self._receive_raft_message(sender, message)
+
+    def _receive_raft_message(self, sender: str, message: BaseMessage) -> None:
+        self.raft.receive(sender, message)
+        if self._leadership_term is not None and not self.raft.leader:
+            self._report_leadership_loss()
 
     def flush(self) -> Output:
         """Apply what is committed, flush the application, and return the work for the host.
 
         A replica that has just woken up has cold caches, so each step is skipped unless it is due.
         """
+        raft, probes, paths = self.raft, self.selection.probes, self.selection.paths
+        horizon_ms = raft.now_ms + DEADLINE_MARGIN_MS
+        # Any message from the leader ends a suspicion of its silence.
+        if not self._has_application_message or raft.election.suspicion:
+            self._consensus_deadline_ms = -inf
+        self._has_application_message = False
+        if self._consensus_deadline_ms <= horizon_ms:
+            self._commit_entries()
+        peer_messages = self.application.flush()
+        if peer_messages:
+            probes.record_remote_bytes(sum([len(it) for _, it in peer_messages]))
+        if raft.leader and raft.settings.watches_paths:
+            paths.watch_late_groups(peer_messages)
+        output = Output([], peer_messages)
+        if self._consensus_deadline_ms <= horizon_ms or probes.deadline_ms <= horizon_ms:
+            self._replicate_entries(output)
+        if paths.outbox:
+            output.peer_messages, paths.outbox = peer_messages + paths.outbox, []
+        for name, message in raft.outbox:
+            payload = encode_message(
+                message, self.machine.protocol_version, raft.settings.max_protocol_version
+            )
+            probes.record_sent_bytes(name, len(payload))
+            output.replica_messages.append((name, payload))
+        raft.outbox.clear()
+        return output
+
+    def _commit_entries(self) -> None:
+        """The consensus steps that precede the application's flush."""
         raft, machine, reads = self.raft, self.machine, self._reads
         comparison = self.comparison
         raft.process_inputs()
@@ -272,31 +336,19 @@ class Replica(Generic[A]):
         if not reads.is_idle:
             reads.exchange_messages()
             reads.run_callbacks(machine.applied_index, machine.applied_term)
-        peer_messages = self.application.flush()
-        if not reads.is_idle or (raft.leader and raft.leader.reads):
-            reads.exchange_messages()
+
+    def _replicate_entries(self, output: Output) -> None:
+        """The consensus steps that follow the application's flush."""
+        raft = self.raft
+        if not self._reads.is_idle or (raft.leader and raft.leader.reads):
+            self._reads.exchange_messages()
         if self._leadership_term is not None:
             self.versions.propose_version()
         raft.send_messages()
-        paths = self.selection.paths
-        if peer_messages:
-            self.selection.probes.record_remote_bytes(sum([len(it) for _, it in peer_messages]))
-        if raft.leader and raft.settings.watches_paths:
-            paths.watch_late_groups(peer_messages)
         self.selection.check_leader()
-        output = Output([], peer_messages + paths.outbox)
-        paths.outbox.clear()
-        if batch := raft.take_batch():
-            output.log_write = self._plan_log_write(batch)
+        output.log_write = self.take_log_write()
         output.job = self.checkpoints.take_job()
-        for name, message in raft.outbox:
-            payload = encode_message(
-                message, machine.protocol_version, raft.settings.max_protocol_version
-            )
-            self.selection.probes.record_sent_bytes(name, len(payload))
-            output.replica_messages.append((name, payload))
-        raft.outbox.clear()
-        return output
+        self._consensus_deadline_ms = self._compute_consensus_deadline_ms()
 
     def is_disk_stalled(self) -> bool:
         """Return whether a log write, or a checkpoint that blocks the apply loop, is overdue."""
@@ -352,7 +404,10 @@ class Replica(Generic[A]):
             self._leadership_term = raft.term
             self.application.set_leadership(True)
 
-    def _plan_log_write(self, batch: Batch) -> SegmentWrite:
+    def take_log_write(self) -> SegmentWrite | None:
+        """A host may call this before `flush` too, so that the sync overlaps the apply loop."""
+        if (batch := self.raft.take_batch()) is None:
+            return None
         checkpoints = self.checkpoints
         if self._compacted_index < checkpoints.index:
             # No batch is in flight, so every segment that the writer knows of is durable.
@@ -364,6 +419,7 @@ class Replica(Generic[A]):
 
     def complete_log_write(self) -> None:
         """Report that the last `Output.log_write` is durable."""
+        self.request_consensus()
         self.write_witness(self._written_batch, self.raft.is_trusted)
         self.raft.complete_batch(self._written_batch)
 

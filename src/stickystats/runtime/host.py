@@ -124,7 +124,7 @@ class Host(Generic[A]):
         assert isinstance(self._disk.segments, SegmentFiles)
         self._segments = self._disk.segments
         descriptor = self._segments.completion_descriptor
-        self._loop.add_reader(descriptor, self.deliver_input, self._finish_log_write)
+        self._loop.add_reader(descriptor, self._deliver_event, self._finish_log_write)
         self._resources.callback(self._loop.remove_reader, descriptor)
         # A replica with no peer has nothing to repair from, and would stop for one unread record.
         if self._replica.raft.peer_names:
@@ -255,23 +255,19 @@ class Host(Generic[A]):
 
     def wake(self) -> None:
         """Tick the clock and schedule one flush. Call this before calling into the application."""
-        self._has_unflushed_input = True
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            self._loop.call_soon(self._call_replica, self._flush, context=self._context)
-            self._call_replica(self._replica.tick, time.monotonic() * 1000)
+        self._deliver_event(self._replica.request_consensus)
 
     def on_replica_message(self, name: str, payload: bytes) -> None:
-        self.deliver_input(self._replica.receive, name, payload)
+        self._deliver_event(self._replica.receive, name, payload)
 
     def on_replica_connection(self, name: str, is_connected: bool) -> None:
-        self.deliver_input(self._replica.set_connected, name, is_connected)
+        self._deliver_event(self._replica.set_connected, name, is_connected)
 
     def on_peer_message(self, peer: Peer, payload: bytes) -> None:
-        self.deliver_input(self._replica.receive_from_peer, peer, payload)
+        self._deliver_event(self._replica.receive_from_peer, peer, payload)
 
     def on_peer_connection(self, peer: Peer, is_connected: bool) -> None:
-        self.deliver_input(self._replica.set_peer_connected, peer, is_connected)
+        self._deliver_event(self._replica.set_peer_connected, peer, is_connected)
 
     def _record_partial_input(self, peer: Peer, size_bytes: int) -> None:
         selection = self._replica.selection
@@ -282,14 +278,30 @@ class Host(Generic[A]):
 
     def deliver_input(self, handle: Callable[..., None], *arguments: object) -> None:
         """Call `handle` as an input of the replica: a flush follows, and an exception is fatal."""
-        self.wake()
-        self._call_replica(handle, *arguments)
+        self._replica.request_consensus()
+        self._deliver_event(handle, *arguments)
 
-    def _call_replica(self, function: Callable[..., None], *arguments: object) -> None:
-        """After an exception the state may be half updated, so nothing more is run or sent."""
+    def _deliver_event(self, handle: Callable[..., None], *arguments: object) -> None:
+        """As `deliver_input`, for a method of `Replica`.
+
+        After an exception the state may be half updated, so nothing more is run or sent.
+        """
+        if self._is_stopped:
+            return
+        self._has_unflushed_input = True
+        try:
+            if not self._is_flush_scheduled:
+                self._is_flush_scheduled = True
+                self._loop.call_soon(self._run_flush, context=self._context)
+                self._replica.tick(time.monotonic() * 1000)
+            handle(*arguments)
+        except Exception as error:
+            self._stop_with_error(error)
+
+    def _run_flush(self) -> None:
         if not self._is_stopped:
             try:
-                function(*arguments)
+                self._flush()
             except Exception as error:
                 self._stop_with_error(error)
 
@@ -328,6 +340,11 @@ class Host(Generic[A]):
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.
         self._has_unflushed_input = False
         replica = self._replica
+        raft = replica.raft
+        # A follower's sync is on the commit path, and applying earlier entries is not.
+        has_backlog = raft.follower and replica.machine.applied_index < raft.commit_index
+        if has_backlog and (log_write := replica.take_log_write()):
+            self._segments.start_write(*log_write)
         output = replica.flush()
         if self.comparison.is_diverged and not self._is_divergence_saved:
             self._is_divergence_saved = True
@@ -339,13 +356,13 @@ class Host(Generic[A]):
             self._segments.start_write(*output.log_write)
         if output.job:
             self._disk_thread.submit_job(output.job)
-        if replica.raft.leader_name is not None:
+        if raft.leader_name is not None:
             self._leader_loss_time_s = inf
         elif self._leader_loss_time_s == inf:
             self._leader_loss_time_s = time.monotonic()
         self._is_flush_scheduled = False
         self._set_timer(replica.get_deadline_ms())
-        keepalive_ms = replica.selection.deadline_ms if replica.raft.leader else inf
+        keepalive_ms = replica.selection.deadline_ms if raft.leader else inf
         self._watchdog.set_deadline(keepalive_ms / 1000)
 
     def _set_timer(self, deadline_ms: float) -> None:
@@ -378,7 +395,7 @@ class Host(Generic[A]):
             if previous_index == last_index != released_index and checkpoints.is_idle():
                 released_index = last_index
                 self.deliver_input(checkpoints.release_log)
-                self._call_replica(self._database.release_caches)
+                self.deliver_input(self._database.release_caches)
             previous_index = last_index
 
     async def _recheck_set_aside_files(self) -> None:

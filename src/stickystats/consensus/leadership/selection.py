@@ -79,7 +79,8 @@ class Selection:
                 scores_ms = self._update_scores(shared_reports, ages_ms, stall_ms)
                 self._compare_leader(shared_reports, scores_ms)
             probes.send_report(reports[raft.name], is_urgent=self._evidence_ms > 0)
-        self.deadline_ms = self._get_comparison_deadline_ms()
+            due_ms = self._get_comparison_deadline_ms()
+        self.deadline_ms = due_ms
         if raft.leader:
             self.deadline_ms = min(self.deadline_ms, probes.send_keepalive())
         else:

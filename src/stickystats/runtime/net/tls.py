@@ -25,6 +25,11 @@ MAX_PART_BYTES = 64 * 2**10
 MAX_ENCRYPTED_BYTES = 2**38
 
 
+def _split_input(data: bytes) -> list[memoryview]:
+    view, starts = memoryview(data), range(0, len(data), MAX_RECORD_BYTES)
+    return [view[start : start + MAX_RECORD_BYTES] for start in starts]
+
+
 class TlsTransport(asyncio.Protocol, asyncio.Transport):
     """The protocol of a TCP transport, and the transport of `protocol` after the handshake.
 
@@ -64,12 +69,11 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._continue_handshake()
 
     def data_received(self, data: bytes) -> None:
-        incoming, view = self._incoming, memoryview(data)
-        records, error = [], None
-        for start in range(0, len(data), MAX_RECORD_BYTES):
+        incoming, records, error = self._incoming, [], None
+        for part in _split_input(data) if len(data) > MAX_RECORD_BYTES else (data,):
             if error or self._error:
                 break
-            incoming.write(view[start : start + MAX_RECORD_BYTES])
+            incoming.write(part)
             if not (self._is_established or self._continue_handshake()):
                 continue
             try:
@@ -105,12 +109,12 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
             # A connection with a backlog may be congesting its path, and needs BBR's model.
             if not (self._tcp.is_closing() or self._tcp.get_write_buffer_size()):
                 restart_bbr(self._tcp.get_extra_info("socket"))
-        remaining = memoryview(data)
+        remaining = memoryview(data) if len(data) > MAX_PART_BYTES else data
         try:
             while remaining and not self._tcp.is_closing():
                 remaining = remaining[self._tls.write(remaining[:MAX_PART_BYTES]) :]
-                self._encrypted_bytes += self._outgoing.pending
-                self._tcp.write(self._outgoing.read())
+                self._tcp.write(records := self._outgoing.read())
+                self._encrypted_bytes += len(records)
                 if self._encrypted_bytes >= MAX_ENCRYPTED_BYTES:
                     raise ssl.SSLError(0, f"the key has encrypted {self._encrypted_bytes} bytes")
         except ssl.SSLError as error:

@@ -54,6 +54,7 @@ MAX_RETRY_S = 0.25  # A refused TCP connection costs microseconds, so the retry 
 MAX_HANDSHAKE_RETRY_S = 2.0
 MAX_CONNECTIONS_PER_SITE = 16
 REDIAL_PERIOD_S = MAX_HANDSHAKE_RETRY_S + 0.5  # Within it, every running site replica dials again.
+_CONTROL_PREFIXES = (REVOCATION_FRAME_PREFIX, MOVES_FRAME_PREFIX, congestion.WARM_UP_PREFIX)
 
 logger = logging.getLogger(__name__)
 
@@ -212,20 +213,16 @@ class Transport:
     ) -> None:
         """Write the messages now, with one write per connection and this group's first."""
         connections: dict[Connection, None] = {}
+        messages = []
         for name, payload in replica_messages:
-            self._queue_message(self._replica_peers[name], payload, connections)
-        for peer, payload in peer_messages:
-            self._queue_message(peer, payload, connections)
+            messages.append((self._replica_peers[name], payload))
+        for peer, payload in messages + peer_messages:
+            if connection := self._links.get(peer):
+                connections[connection] = None
+                if not (is_queued := connection.queue_frame(payload)) or self._congested:
+                    self._record_send(peer, payload, is_queued)
         for connection in connections:
             connection.flush()
-
-    def _queue_message(
-        self, peer: Peer, payload: bytes, connections: dict[Connection, None]
-    ) -> None:
-        if connection := self._links.get(peer):
-            connections[connection] = None
-            if not (is_queued := connection.queue_frame(payload)) or self._congested:
-                self._record_send(peer, payload, is_queued)
 
     def _record_send(self, peer: Peer, payload: bytes, is_queued: bool) -> None:
         if is_queued:
@@ -531,12 +528,12 @@ class Transport:
         extra = {"group": peer.group, "replica": peer.replica}
 
         def receive_frame(frame: bytes) -> None:
-            if frame.startswith(REVOCATION_FRAME_PREFIX):
+            if not frame.startswith(_CONTROL_PREFIXES):
+                deliver(frame)
+            elif frame.startswith(REVOCATION_FRAME_PREFIX):
                 self._receive_revocations(peer, frame)
             elif frame.startswith(MOVES_FRAME_PREFIX):
                 self._receive_moves(peer, frame)
-            elif not frame.startswith(congestion.WARM_UP_PREFIX):
-                deliver(frame)
 
         def add_link() -> None:
             if previous := self._links.get(peer):
