@@ -24,6 +24,7 @@ postings. Without any software prefetch, a batch was only 3% slower, so it is bo
 | | A count | 1.35 | 1.37 |
 | Count the last factor inline; with AVX-512 its mask stays in registers | 20 light releases, AVX2 | 1.29 | 1.25 |
 | | The same, AVX-512 | 1.39 | 1.33 |
+| Calls share the register of a group of patterns, without copies | 50 light releases, AVX2; AVX-512 | 0.87; 0.92 | 0.84; 0.88 |
 | One thread, and not up to four | 13 light releases | 1.61 | 1.28 |
 | | A baseline table | 23.0 | 17.3 |
 | | 2,000 codes | 19.8 | 13.9 |

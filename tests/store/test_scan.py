@@ -233,6 +233,34 @@ def test_calls_with_shared_and_nested_patterns_match_the_oracle(site):
     check_kernels(*site, [{"kind": "count", "where": where, "rho": "1"} for where in wheres])
 
 
+def test_a_batch_of_overlapping_calls_equals_separate_scans(site):
+    store, generator = site[0], np.random.default_rng(3)
+    patterns = [code[:length] + "*" for code in CODES[::2999] for length in (1, 2, 3, 4)]
+    for release_count in [*range(2, 10)] * 5:
+        releases = []
+        for _ in range(release_count):
+            items = generator.choice(patterns, generator.integers(1, 4)).tolist()
+            where = f"{generator.choice(['', 'NOT'])} has_code(codes, {format_list(items)})"
+            releases.append([create_count(store, where)])
+        expected = [store.evaluate(release)[0].tolist() for release in releases]
+        actual = store.evaluate_batch(releases, hides_row_codes=False)
+        assert [values.tolist() for (values,) in actual] == expected
+
+
+def test_calls_with_the_same_patterns_share_one_lookup_without_copies(site):
+    store, call = site[0], f"has_code(codes, '{CODES[0]}')"
+    releases = [[create_count(store, f"medium > {bound} AND {call}")] for bound in range(5)]
+    program = Planner(store.manifest.schema, read_store_layout(store)).compile_program(releases)
+    opcodes = [instruction[0] for instruction in program.instructions]
+    assert opcodes.count(_scan.SELECT_CODES) == 1
+    assert opcodes.count(_scan.SELECT_REGISTER) == len(releases)
+
+
+def create_count(store, where):
+    fields = {"kind": "count", "where": where, "rho": "1"}
+    return strategies.canonicalize_statistic(fields, store.manifest.schema)
+
+
 @pytest.mark.parametrize("kernel_name", _scan.get_kernel_names())
 def test_damaged_bytes_are_read_within_bounds(site, kernel_name):
     store, generator = site[0], np.random.default_rng(3)

@@ -4,6 +4,7 @@ Otherwise a request could multiply the time that one patient's codes take.
 """
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import chain, compress, filterfalse
@@ -69,3 +70,11 @@ def group_patterns(
         group.keys += start, stop
         enclosing.append((stop, group))
     return root.children
+
+
+def count_groups(groups: dict[tuple[int, ...], CodeGroup]) -> Counter[int]:
+    """Return, by call index, the number of groups at any depth that the call names."""
+    items = list(groups.items())
+    for _, group in items:  # It also visits the appended ones.
+        items += group.children.items()
+    return Counter(chain.from_iterable([indexes for indexes, _ in items]))

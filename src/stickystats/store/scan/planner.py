@@ -44,6 +44,7 @@ from stickystats.store.scan._scan import (
 )
 from stickystats.store.scan.codes import (
     CodeGroup,
+    count_groups,
     find_overlapping_texts,
     group_patterns,
     list_own_keys,
@@ -307,28 +308,38 @@ def _compile_lookups(
         prologue.add_instruction(opcode, (source, destination, ALL_ROWS_REGISTER, True), operand)
         return destination
 
-    def read_group(indexes: tuple[int, ...], group: CodeGroup, register: int) -> None:
+    def read_group(indexes: tuple[int, ...], group: CodeGroup, scratch: int) -> int:
+        """Return the register of the group's rows. Those from `scratch` on are free."""
         rows = NO_ROWS_REGISTER
         for child in group.children.items():
-            read_group(*child, register + 1)
-            rows = add_union(rows, register, _scan.SELECT_REGISTER, register + 1)
+            if rows == NO_ROWS_REGISTER:
+                rows = read_group(*child, scratch)
+            else:
+                child_rows = read_group(*child, scratch + 1)
+                rows = add_union(rows, scratch, _scan.SELECT_REGISTER, child_rows)
+        # The register of a call that has no other group never changes again, so others can use it.
+        register = next((first_register + it for it in indexes if group_counts[it] == 1), scratch)
         add_union(rows, register, _scan.SELECT_CODES, (*index, False, NO_ROWS_REGISTER, group.keys))
-        for call_index in indexes:
-            registers[call_index] = add_union(
-                registers[call_index], first_register + call_index, _scan.SELECT_REGISTER, register
-            )
+        for it in indexes:
+            if registers[it] == NO_ROWS_REGISTER and register != scratch:
+                registers[it] = register
+            else:
+                add_union(registers[it], first_register + it, _scan.SELECT_REGISTER, register)
+                registers[it] = first_register + it
+        return register
 
     if overlapping_texts:
-        for item in group_patterns(calls, overlapping_texts).items():
+        groups = group_patterns(calls, overlapping_texts)
+        group_counts = count_groups(groups)
+        for item in groups.items():
             read_group(*item, first_register + len(lookups))
-    for call_index, (call, target, instruction_index) in enumerate(lookups):
-        operand = (
-            *index,
-            call.negated,
-            registers[call_index],
-            list_own_keys(call, overlapping_texts),
-        )
-        program.instructions[instruction_index] = (_scan.SELECT_CODES, *target, False, operand)
+    for register, (call, target, instruction_index) in zip(registers, lookups, strict=True):
+        keys = list_own_keys(call, overlapping_texts)
+        operand: object = (*index, call.negated, register, keys)
+        opcode = _scan.SELECT_CODES
+        if not (keys or call.negated):
+            opcode, operand = _scan.SELECT_REGISTER, register
+        program.instructions[instruction_index] = (opcode, *target, False, operand)
 
 
 def _get_intervals(column: Column, leaf: RangeSet | CategorySet) -> tuple[list[int], list[int]]:
