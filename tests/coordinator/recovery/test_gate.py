@@ -10,12 +10,19 @@ from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import (
     ADMINISTRATOR,
     DATASET,
+    LINEAGES,
     PROBE_QUERIES,
     SECOND_DATASET,
     create_admit_command,
     create_publish_command,
 )
-from tests.support.repair import create_analysts, finish_repair, publish_documents, request_as
+from tests.support.repair import (
+    assert_recovered,
+    create_analysts,
+    finish_repair,
+    publish_documents,
+    request_as,
+)
 from tests.support.rollbacks import RestorableCoordinator
 
 FIRST, SECOND = PROBE_QUERIES[:2]
@@ -75,6 +82,48 @@ def test_withdrawn_first_roster_closes_no_gate_after_a_repair(coordinator):
     coordinator.apply_command(commands.ChangeRoster(SECOND_DATASET, (), (), True))
     assert coordinator.machine.state.datasets[SECOND_DATASET].proposed_roster_id is None
     refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, bytes(32))).refusal
+    assert refusal.code == "not_found"
+
+
+def lose_second_dataset(coordinator, sites):
+    """Return its documents. ABSENT_SITE is down, and in no roster that the coordinator knows."""
+    coordinator.change_roster(*SITE_NAMES[:2])
+    with coordinator.roll_back_on_exit(silent_site=ABSENT_SITE):
+        lineage = LINEAGES[SECOND_DATASET]
+        coordinator.apply_command(commands.CreateDataset(lineage, SECOND_SCHEMA, "rho", sites))
+        coordinator.approve_offers()
+        for site in sites:
+            coordinator.publish_snapshot(site, "s0", dataset=SECOND_DATASET)
+        documents = publish_documents(coordinator, [FIRST], SECOND_DATASET)
+    finish_repair(coordinator, ABSENT_SITE)
+    return documents
+
+
+@pytest.mark.parametrize("sites", [SITE_NAMES, (ABSENT_SITE,)])
+def test_unknown_release_waits_for_a_site_of_a_lost_dataset(coordinator, sites):
+    documents = lose_second_dataset(coordinator, sites)
+    assert coordinator.machine.admission.gate.is_open(DATASET)
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, *documents)).refusal
+    assert refusal.code == "unavailable" and ABSENT_SITE in refusal.detail
+    assert refusal.detail in coordinator.application.repairs.list_problems()
+    assert_recovered(coordinator, documents)
+    assert not coordinator.application.repairs.list_problems()
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, bytes(32))).refusal
+    assert refusal.code == "not_found"
+    command = create_admit_command(ADMINISTRATOR, [SECOND], dataset=SECOND_DATASET)
+    assert "`stickystats network repair` lists" in coordinator.submit(command).refusal.detail
+
+
+@pytest.mark.parametrize("is_site_known", [True, False])
+def test_unknown_release_waits_for_no_removed_site(coordinator, is_site_known):
+    documents = lose_second_dataset(coordinator, SITE_NAMES)
+    state = coordinator.machine.state
+    if not is_site_known:  # As if it had joined after the backup.
+        del state.sites[ABSENT_SITE]
+        state.outdated_sites.remove(ABSENT_SITE)
+    assert coordinator.machine.admission.gate.list_reporting_sites() == [ABSENT_SITE]
+    assert coordinator.submit(commands.RemoveSite(ABSENT_SITE)).refusal is None
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, *documents)).refusal
     assert refusal.code == "not_found"
 
 

@@ -105,6 +105,10 @@ class RecoveryMachine(CoordinatorMachine):
             case commands.FinishRepair():
                 finish_repair(self.state, command)
                 self._retry_after_report()
+            case commands.RemoveSite() if self.state.rules_version >= 3:
+                super()._run_command(command)
+                if command.site in self.state.awaited_sites:  # It can be absent from `sites`.
+                    self.state.awaited_sites.remove(command.site)
             case commands.ExtendSchema():
                 check_new_columns(self, command)
                 return super()._run_command(command)

@@ -399,6 +399,7 @@ class ReleaseHandlers:
             if is_poll:  # A revocation that precedes the release's end has been applied too.
                 self._authenticator.check_local_token(caller.token_hash)
         if release is None:
+            self._backend.machine.admission.gate.check_unknown_release()
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
             if is_poll and not was_pending:  # Lost entries can have published it since.

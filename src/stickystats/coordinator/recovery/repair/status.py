@@ -3,25 +3,29 @@
 from collections.abc import Iterator
 
 from stickystats.coordinator.recovery.repair.run import RepairRun
-from stickystats.coordinator.state.admission.gate import REPAIR_ADVICE
+from stickystats.coordinator.state.admission.gate import REPAIR_ADVICE, describe_reporting_sites
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version
 
 
 def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> Iterator[str]:
-    state = machine.state
+    state, gate = machine.state, machine.admission.gate
+    reporting_sites = gate.list_reporting_sites() - state.repair_failures.keys()  # Listed below.
     for name, dataset in state.datasets.items() if state.rollback_id else ():
         if sites := machine.registry.list_outdated_sites(name):
+            reporting_sites.difference_update(sites)
             queried_sites = run.list_awaited_sites() if run else []
             yield (
                 f"dataset {name!r} is closed since the rollback, until it is repaired from "
                 f"{describe_sites(sorted({*sites, *queried_sites}))}; each must connect and serve, "
                 "or be dropped"
             )
-        detail = machine.admission.gate.describe_lost_roster_change(name)
+        detail = gate.describe_lost_roster_change(name)
         if detail and dataset.proposed_roster_id is None:
             yield detail
+    if detail := describe_reporting_sites(sorted(reporting_sites)):
+        yield detail
     for cause in dict.fromkeys(
         cause for site, cause in state.repair_failures.items() if state.sites[site].authority
     ):

@@ -53,7 +53,9 @@ class Cancellations:
         """Raise `Refused` if the outcome of a cancellation could depend on lost entries."""
         if (request := self._state.requests.get(release_id)) is not None:
             self._gate.check_dataset(request.dataset)
-        elif not isinstance(self._archive.get_release(release_id), Saved):
+        elif (release := self._archive.get_release(release_id)) is None:
+            self._gate.check_unknown_release()
+        elif not isinstance(release, Saved):
             self._gate.check_all_datasets()
 
     def list_confirming_sites(self, release_id: bytes) -> Collection[str]:

@@ -3,11 +3,14 @@
 That is after a cold start until each member has reported, during an epoch, and until the operator
 has repeated a lost roster change. Saved releases are served. A call whose answer could depend on
 lost entries is refused as `unavailable` and changes nothing, so its client repeats it.
+
+A lost dataset can have sites that are in no roster, so an unknown release id waits for those too.
 """
 
 from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Refused, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.registry.sites import is_removed
 from stickystats.protocol.roster import Roster
 
 REPAIR_ADVICE = "`stickystats network repair` lists what the operator must repeat"
@@ -50,6 +53,25 @@ class Gate:
         for name in self._state.datasets:
             self.check_dataset(name)
 
+    def check_unknown_release(self) -> None:
+        """Raise `Refused` while a repair can still recover a release that the log lacks."""
+        self.check_all_datasets()
+        if detail := describe_reporting_sites(self.list_reporting_sites()):
+            raise Refused("unavailable", detail)
+
+    def list_reporting_sites(self) -> list[str]:
+        """Return the sites, in a roster or not, that can still report a lost release."""
+        state = self._state
+        if not state.rollback_id:
+            return []
+        names = {*state.outdated_sites, *state.awaited_sites}
+        names.update(
+            name for name, site in state.sites.items() if site.datasets and state.needs_repair(name)
+        )
+        return sorted(
+            name for name in names if name not in state.sites or not is_removed(state.sites[name])
+        )
+
     def describe_lost_roster_change(self, dataset_name: str) -> str | None:
         if (roster_ids := self._find_later_ids(dataset_name)) is None:
             return None
@@ -86,6 +108,15 @@ class Gate:
             pins = [view.roster_ids for view in views if dataset.roster_id not in view.roster_ids]
             self._later_roster_ids[dataset_name] = set().union(*pins) if pins else None
         return self._later_roster_ids[dataset_name]
+
+
+def describe_reporting_sites(sites: list[str]) -> str | None:
+    if not sites:
+        return None
+    return (
+        f"releases that the coordinator's rollback lost can need {describe_sites(sites)}; each "
+        "must connect and serve, or be removed with `stickystats network remove`"
+    )
 
 
 def describe_roster_remedy(roster: Roster, active: Roster) -> str:

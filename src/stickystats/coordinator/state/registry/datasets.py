@@ -112,6 +112,8 @@ class Registry:
             if dataset.proposed_roster_id is not None:
                 sites = tuple(self.get_unready_sites(dataset_name, dataset.proposed_roster_id))
                 detail += f"; {', '.join(sites)} must approve the roster and publish a snapshot"
+            elif self._state.rollback_id and self._state.rules_version >= 3:
+                detail += "; `stickystats network repair` lists any that a rollback has lost"
         for site in sites:
             view = self.get_view(site, dataset_name)
             if view is not None and view.current_snapshot in view.snapshots:
