@@ -164,6 +164,7 @@ FILE_DAMAGES = {
     "compressed_copy": (write_copies("{}.csv", "{}.csv.gz"), "look like copies"),
     "converted_copy": (write_copies("{}.csv", "{}.parquet"), "look like copies"),
     "marked_copy": (write_copies("{}/a.csv", "{}/Copy of a.csv"), "like copies|same content"),
+    "numbered_copy": (write_copies("{}/a.csv", "{}/a copy 2.parquet"), "look like copies"),
     "equal_parts": (write_copies("{}.1.csv", "{}.2.csv"), "have the same content"),
     "nested_copy": (write_copies("{}.csv", "2026-12/{}.csv"), r"2026-12/\w+\.csv"),
     "renamed_copy": (write_copies("{}.csv", "{}.old.csv"), r"\.old\.csv"),
@@ -223,7 +224,7 @@ def test_earlier_version_of_an_event_table_is_refused(tmp_path, loader, seed):
         export.write_file("{}/december.parquet", export.rows[:30][::-1])
         export.write_file("{}/january.csv")
 
-    check_damage(tmp_path, loader, seed, write_versions, "have mostly the same events")
+    check_damage(tmp_path, loader, seed, write_versions, "30 of the former's events are also")
 
 
 @pytest.mark.parametrize("loader", [load_events, load_omop])

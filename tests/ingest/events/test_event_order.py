@@ -98,7 +98,7 @@ def test_order_and_fingerprint_depend_only_on_rows(tmp_path, seed):
     events = generate_events(seed, 10 * 4**seed)
     first, rows = load_files(tmp_path / "first", {"a.csv": events})
     assert rows == sort_rows(events)
-    files = {"a.parquet": events[::-2], "b.csv": sort_rows(events[::2])}
+    files = {"part1.parquet": events[::-2], "part2.csv": sort_rows(events[::2])}
     second, rows = load_files(tmp_path / "second", files)
     assert rows == sort_rows(events)
     assert first.fingerprint == second.fingerprint

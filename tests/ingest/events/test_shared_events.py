@@ -63,14 +63,3 @@ def test_events_that_the_source_repeats_are_no_copy(shard_count, mean_count):
     counts = np.random.default_rng(1).poisson(mean_count, 20_000)
     rows = np.repeat(np.arange(len(counts)), counts)
     assert describe_copy(split_randomly("part", rows, shard_count)) is None
-
-
-@pytest.mark.parametrize("name", ["labs.parquet", "labs (1).csv"])
-@pytest.mark.parametrize("is_copy", [False, True])
-def test_file_with_a_copys_name_is_compared_by_patient_and_start(name, is_copy):
-    sources, rows = [NamedSource("labs.csv"), NamedSource(name)], np.arange(10_000)
-    sketches = EventSketches(sources)
-    for index, source in enumerate(sources):  # Every code and time of day differs.
-        columns = {"start": rows % 100 + 100 * index * (not is_copy), "code": rows + index}
-        sketches.add_events(source, rows // 100, columns, (rows * 0 + (index + 1) * 10**9).take)
-    assert ("look like copies" in (sketches.describe_copy("labs") or "")) == is_copy

@@ -26,10 +26,6 @@ from stickystats.store.build.output import Array
 from stickystats.store.options import LoadOptions, Progress, ProgressCallback
 from stickystats.store.parallel import map_in_order
 
-# The peak memory of a partition's sort is this many bytes and copies of its record per event.
-SORT_BYTES_PER_EVENT = 48
-SORT_RECORD_COPIES = 3
-
 
 class TableReport(msgspec.Struct, frozen=True):
     """What a load found in one event table."""
@@ -146,11 +142,7 @@ def _read_tables(
 
 
 def _list_sort_sizes_bytes(readers: dict[str, TableReader]) -> list[int]:
-    table_sizes_bytes = [
-        np.array(it.files.record_counts, np.int64)
-        * (SORT_BYTES_PER_EVENT + SORT_RECORD_COPIES * it.files.dtype.itemsize)
-        for it in readers.values()
-    ]
+    table_sizes_bytes = [it.files.list_sort_sizes_bytes() for it in readers.values()]
     return list(np.sum(table_sizes_bytes, axis=0).tolist())
 
 

@@ -19,6 +19,9 @@ from stickystats.store.parallel import map_in_order
 POSITION_FIELD = "#position"  # Relative to the partition's first position, as uint16.
 TARGET_PARTITION_COUNT = 1024
 MIN_PARTITION_ROWS = 1 << 9
+# The peak memory of a partition's sort is this many bytes and copies of its record per event.
+SORT_BYTES_PER_EVENT = 48
+SORT_RECORD_COPIES = 3
 _TASKS_PER_THREAD = 4  # So the running tasks hold copies of a quarter of the records.
 
 
@@ -105,6 +108,10 @@ class PartitionFiles:
         content = self._get_path(index).read_bytes() if self.record_counts[index] else b""
         verify_checksum(content, self._checksums[index])
         return np.frombuffer(content, self.dtype)
+
+    def list_sort_sizes_bytes(self) -> list[int]:
+        event_bytes = SORT_BYTES_PER_EVENT + SORT_RECORD_COPIES * self.dtype.itemsize
+        return [count * event_bytes for count in self.record_counts]
 
     def delete_partition(self, index: int) -> None:
         self._get_path(index).unlink(missing_ok=True)

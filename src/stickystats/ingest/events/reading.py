@@ -19,6 +19,11 @@ from stickystats.ingest.events.ends import (
     find_reversed_dates,
     mark_null_ends,
 )
+from stickystats.ingest.events.overlapping_files import (
+    EXPORT_FIELD,
+    assign_exports,
+    describe_overlap,
+)
 from stickystats.ingest.events.partitions import (
     POSITION_FIELD,
     PartitionFiles,
@@ -98,6 +103,8 @@ class TableReader:
             (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it)) for it in columns
         ]
         id_fields = [(name, np.int64) for name in self._id_fields]
+        self._exports = {} if options.is_rebinding else assign_exports(sources)
+        fields += [(EXPORT_FIELD, np.uint32)] if self._exports else []
         dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields])
         self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
         # A dropped event's visit keeps its rank, and a dropped visit gives its code to its events.
@@ -145,7 +152,7 @@ class TableReader:
                 pending_bytes = 0
             yield result.row_count
         self._write_batches(pending)
-        if not options.is_rebinding and (error := self._sketches.describe_copy(self.table.name)):
+        if not options.is_rebinding and (error := self._describe_repeated_events()):
             self._source_errors.append(error)
         self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
         self.rare_counts.update(accept_rare_values(self._table_schema, self.problems))
@@ -161,6 +168,12 @@ class TableReader:
             for (name, _), problem in self.problems.items()
             if name and may_be_rare(self._table_schema, problem)
         }
+
+    def _describe_repeated_events(self) -> str | None:
+        name, options = self.table.name, self._options
+        if self._exports and (error := describe_overlap(name, self._sources, self.files, options)):
+            return error
+        return self._sketches.describe_copy(name)
 
     def _write_batches(self, batches: list[pa.Array]) -> None:
         """Also empty `batches`."""
@@ -242,6 +255,8 @@ class TableReader:
         if len(columns) <= len(self._columns):
             return result
         columns |= {name: batch.table[name].to_numpy() for name in self._id_fields}
+        if self._exports:
+            columns[EXPORT_FIELD] = np.full(result.row_count, self._exports[task.source], np.uint32)
         if not is_valid.all():
             if self._id_fields and self._options.invalid_events == "drop":
                 rows = np.flatnonzero(~is_valid & (columns[self._schema.key] != NO_POSITION))
@@ -253,7 +268,8 @@ class TableReader:
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)
         read_times = partial(_read_start_times, task, batch, is_valid)
-        self._sketches.add_events(task.source, positions, columns, read_times)
+        values = {name: array for name, array in columns.items() if name != EXPORT_FIELD}
+        self._sketches.add_events(task.source, positions, values, read_times)
         result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
         return result
 

@@ -1,4 +1,4 @@
-"""Detects a file of a table that repeats the events of others, whatever their formats.
+"""Detects a file that repeats the events of others, even if it is named as a part of an export.
 
 Each file keeps its SKETCH_SIZE least event hashes. Below the greatest hash that both kept, two such
 sketches are the same uniform sample of the two files' distinct events.
@@ -8,14 +8,12 @@ So two files share an event only if they have it equally often, and at the same 
 """
 
 import threading
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from itertools import combinations
-from pathlib import Path
 
 import numpy as np
 
-from stickystats.ingest.formats.copies import describe_copy_names, get_original_stem
+from stickystats.ingest.formats.copies import describe_copy_names
 from stickystats.ingest.formats.source import Source
 from stickystats.store.build.output import Array
 
@@ -75,12 +73,6 @@ class EventSketches:
         sources = list(self._entries)
         if len(sources) < 2:
             return None
-        sources_by_stem = defaultdict[str, list[Source]](list)
-        for source in sources:
-            sources_by_stem[get_original_stem(Path(source.name))].append(source)
-        for group in sources_by_stem.values():
-            for named_pair in filter(self._share_starts, combinations(group, 2)):
-                return describe_copy_names(table_name, named_pair)
         entries = np.concatenate(list(self._entries.values()))
         owners = np.repeat(np.arange(len(sources)), list(map(len, self._entries.values())))
         order = np.lexsort((entries["minutes"], entries["count"], entries["hash"]))
@@ -99,15 +91,6 @@ class EventSketches:
             f"{table_name}, such as {sources[other_index].name}; keep the files of one export, or "
             "if they are its parts, merge them into one file"
         )
-
-    def _share_starts(self, pair: tuple[Source, Source]) -> bool:
-        """Compare only patients and starts, since a second export can correct any other value."""
-        threshold = min(map(self._get_threshold, pair))
-        first, second = (
-            np.unique(hashes[hashes <= threshold] >> _HALF_BITS)
-            for hashes in (self._entries[source]["hash"] for source in pair)
-        )
-        return 2 * len(np.intersect1d(first, second)) > min(len(first), len(second))
 
     def _describe_pair(self, table_name: str, pair: list[Source], shared_count: int) -> str | None:
         threshold = min(map(self._get_threshold, pair))

@@ -11,7 +11,8 @@ from stickystats.store.options import LoadError
 from stickystats.store.skipped_files import remove_format_suffixes
 
 _COPY_MARKER = re.compile(
-    r"(?i)([-_. ]+(copy|old|bak|backup)| ?\(\d+\))+$|/(old|backup)(?=/[^/]*$)|(?<=/)copy of "
+    r"(?i)([-_. ]+(copy( \d+)?|old|bak|backup)| ?\(\d+\))+$"
+    r"|/(old|backup)(?=/[^/]*$)|(?<=/)copy of "
 )
 
 
@@ -40,7 +41,7 @@ def _check_paths(table_name: str, sources: Sequence[Source]) -> None:
             raise LoadError(f"the table {table_name} includes the file {path} {count} times")
 
 
-def get_original_stem(file: Path) -> str:
+def _get_original_stem(file: Path) -> str:
     """Return the path without its format, and without what a file manager adds to a copy's name."""
     return _COPY_MARKER.sub("", str(remove_format_suffixes(file.absolute())))
 
@@ -63,7 +64,7 @@ def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | Non
         )
     originals: dict[str, Path] = {}
     for file in files:
-        stem = get_original_stem(file)
+        stem = _get_original_stem(file)
         if originals.setdefault(stem, file) != file:
             return (
                 f"{originals[stem]} and {file} look like copies, and both belong to the table "
