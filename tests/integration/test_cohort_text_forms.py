@@ -27,6 +27,19 @@ def test_text_form_has_the_incidence_of_its_design(network):
     assert request_plan(network, imported).json()["warnings"] == plan["warnings"] != []
 
 
+def test_text_form_warns_that_it_ignores_later_observation_periods(network):
+    design = {"entry": DIABETES, "outcome": INFARCTION}
+    saved = {"definitions": request_plan(network, design).json()["cohort"]}
+    publish_extension(network)
+    for fields in ({}, {"outcome": INFARCTION}):
+        plan = request_plan(network, saved | fields).json()
+        [warning] = plan["warnings"]
+        assert "still count as followed" in warning and "Build it again" in warning
+        assert "cohort exit" not in " ".join(plan["sentences"])
+    rebuilt = {"definitions": request_plan(network, design).json()["cohort"], "outcome": INFARCTION}
+    assert request_plan(network, rebuilt).json()["warnings"] == []
+
+
 def test_analysis_replaces_no_imported_code_set(network):
     code_sets = {"Cohort_Codes1": DIABETES["code_set"], "cohort_codes3": DIABETES["code_set"]}
     define = {"cohort": "union(conditions[Cohort_Codes1], conditions[cohort_codes3])"}

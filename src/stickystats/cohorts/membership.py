@@ -127,8 +127,10 @@ def _read_definitions(
         raise InvalidRequest(f"definitions: `define` must have {COHORT_NAME!r}, as events")
     sentence = "Patients enter at their first event of “cohort”, which the text form defines."
     steps = [Clause(COHORT_NAME, "Patients in the cohort")]
+    is_open = definitions.define[COHORT_NAME].rstrip().endswith(f"UNTIL {_OPEN_END}")
+    exit_text = None if is_open else "cohort exit"
     membership = Membership(
-        definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, "cohort exit"
+        definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, exit_text
     )
     if (record := definitions.entry_record) is None:
         return membership

@@ -57,6 +57,13 @@ class Study:
         self._add_definition(_ENTRY, f"first({self.membership.entry_events})")
         if translator.birth_column:
             self._add_definition("study_age", translator.translate_age(_ENTRY))
+        if schema.observation_periods and self.membership.exit_text is None:
+            self.warnings.append(
+                "This cohort has no end, like any that was saved before the dataset had "
+                "observation periods. It can include patients who were not under observation, and "
+                "patients who left or died still count as followed. Build it again to use the "
+                "periods."
+            )
         if design.outcome:
             call_at("outcome", self._add_outcome, design.outcome)
         if design.comparison:
