@@ -17,3 +17,5 @@ schema's history, and would change the results on schemas that 0.7.0 extended.
 **Cost.** An operator must choose a late name, such as `x_analyser`, or add a table. Earlier extensions are not undone.
 
 **Test.** `test_extension_keeps_the_order_of_events`.
+
+**Later.** A [recorded rank](bug-trimmed-column-cannot-return.md) has replaced the refusal.

@@ -86,7 +86,8 @@ class Evaluator:
     def finish_events(self, node, events):
         """Give the events their periods and the node's columns, and sort them."""
         columns = node.type.columns
-        names = ["start", "end", *sorted(columns.keys() - {"start", "end"})]
+        names = sorted(columns.keys() - {"start", "end"})
+        names = ["start", "end", *sorted(names, key=lambda name: columns[name].sort_rank)]
         rows = [row | self.find_period(row["start"]) for row in events]
         rows = [{name: row[name] for name in names} for row in rows]
         assert len(rows) <= node.type.max_count

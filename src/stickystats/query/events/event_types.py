@@ -86,7 +86,8 @@ def _infer_union(types: Sequence[EventsType]) -> EventsType:
             if (column := events_type.columns.get(name)) and can_unite_columns(first, column)
         ]
         if len(matches) == len(types):
-            columns[name] = merge_types(matches)
+            sort_rank = max(column.sort_rank for column in matches)
+            columns[name] = replace(merge_types(matches), sort_rank=sort_rank)
     return EventsType(columns, sum(events_type.max_count for events_type in types))
 
 

@@ -12,7 +12,7 @@ from stickystats.query.events import operations as ops
 from stickystats.query.events.codec import decode_operations
 from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.value_types import can_unite_columns
-from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
+from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS, get_order_key
 from stickystats.query.schema.model import Column, Schema
 
 _NO_NAMES: frozenset[str] = frozenset()
@@ -54,8 +54,9 @@ def find_form_reads(graph: bytes, schema: Schema) -> Reads:
                 bounds = [nodes[operand][0] for operand in operands[1:]]
                 names = names.union([it.column for it in bounds if isinstance(it, ops.Bound)])
             case ops.First() | ops.Last():
-                last_name = max(names | ordering, default="")
-                ordering = ordering.union([it for it in event_columns[index] if it < last_name])
+                keys = {name: get_order_key(it) for name, it in event_columns[index].items()}
+                last_key = max((keys.get(it, (0, it)) for it in names | ordering), default=(0, ""))
+                ordering = ordering.union([it for it in keys if keys[it] < last_key])
             case ops.Aggregate(_, name):
                 names = frozenset([name])
             case ops.Union() | ops.Eras() | ops.Count() | ops.Field() | ops.Bound():
@@ -129,7 +130,7 @@ def _intersect_columns(operands: list[Mapping[str, Column]]) -> Mapping[str, Col
     columns, *others = {id(item): item for item in operands}.values()
     for other in others:
         columns = {
-            name: column
+            name: max(column, other[name], key=get_order_key)
             for name, column in columns.items()
             if name in other and can_unite_columns(column, other[name])
         }

@@ -56,6 +56,8 @@ class Column(msgspec.Struct, frozen=True, dict=True):
     # If false, `system` only validates. Stored codes and draw identities then keep their spelling.
     normalize: bool = True
     domain: str | None = None  # Of a `code` column: its domain in the vocabulary, such as Drug.
+    # Of an event table's column. Only the coordinator sets it; see `event_order`.
+    sort_rank: int = 0
 
     @property
     def is_normalized_by_system(self) -> bool:
@@ -101,6 +103,7 @@ class ColumnFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tru
     system: str | None = None
     normalize: bool | None = None
     domain: str | None = None
+    sort_rank: int | None = None
 
 
 def parse_column(name: str, fields: Mapping[str, Any]) -> Column:
@@ -136,6 +139,7 @@ def check_column_extension(
         if not (column.is_normalized_by_system or new_columns[column.name].is_normalized_by_system):
             new_fields.system, new_fields.normalize = old_fields.system, old_fields.normalize
         new_fields.domain = column.domain  # It only validates requests.
+        new_fields.sort_rank = old_fields.sort_rank  # It can differ in a version that was lost.
         for field in ColumnFields.__struct_fields__:
             if getattr(old_fields, field) != getattr(new_fields, field):
                 raise InvalidSchema(
@@ -250,6 +254,7 @@ def _get_column_fields(column: Column) -> ColumnFields:
         rare_outliers=column.rare_outliers,
         system=column.system,
         domain=column.domain,
+        sort_rank=column.sort_rank or None,
         normalize=None if column.normalize else False,
     )
     if "min" in _REQUIRED_FIELDS[column.type]:

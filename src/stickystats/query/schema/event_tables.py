@@ -4,6 +4,7 @@ from collections.abc import Container, Mapping, Sequence
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.query.errors import quote_input, suggest_name
 from stickystats.query.schema.columns import (
@@ -60,6 +61,11 @@ def check_table_extension(
             raise InvalidSchema(f"event table {table.name!r}: {error}") from None
 
 
+def get_order_key(column: Column) -> tuple[int, str]:
+    """Events with equal dates are ordered by their other columns, in the order of this key."""
+    return column.sort_rank, column.name
+
+
 def find_code_column(columns: Sequence[Column]) -> Column | None:
     """Return the column that `table[code_set]` reads."""
     columns = [column for column in columns if column.type == "code"]
@@ -78,25 +84,6 @@ def check_code_column_extension(old: Sequence[EventTable], new: Sequence[EventTa
                 f"{table.name}[code_set] in requests and saved cohorts would no longer read "
                 f"{old_column.name!r}; add a new table"
             )
-
-
-def check_event_order_extension(old: Sequence[EventTable], new: Sequence[EventTable]) -> None:
-    """Raise InvalidSchema if `new`, an extension of `old`, can change the order of events.
-
-    Events with equal dates are ordered by their other columns, in the order of the columns' names.
-    """
-    new_columns = {table.name: table.columns for table in new}
-    for table in old:
-        old_names = {column.name for column in table.columns}
-        last_name = max(old_names.difference(DATE_COLUMNS), default="")
-        for column in new_columns[table.name]:
-            if column.name not in old_names and column.name < last_name:
-                raise InvalidSchema(
-                    f"event table {table.name!r}: column {column.name!r} cannot be added, since "
-                    "events with equal dates are ordered by their columns in name order, so "
-                    "requests and saved cohorts could select other events; use a name that sorts "
-                    f"after {last_name!r} in ASCII order, or add a new table"
-                )
 
 
 def _build_table(
@@ -126,7 +113,9 @@ def _build_column(name: str, declaration: Mapping[str, Any], key: str) -> Column
             raise ValueError("this name is reserved for the event's observation period")
         if name.lower() in DATE_COLUMNS and name not in DATE_COLUMNS:
             raise ValueError(f"write this name as {name.lower()!r}")
-        column = build_column(name, declaration)
+        fields = dict(msgspec.convert(declaration, dict[str, Any]))
+        sort_rank = msgspec.convert(fields.pop("sort_rank", 0), int)
+        column = replace(build_column(name, fields), sort_rank=sort_rank)
         if column.type == "codes":
             raise ValueError('an event has one value per column; use type "code"')
         if name in DATE_COLUMNS and column.type != "date":

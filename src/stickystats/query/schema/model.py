@@ -133,6 +133,8 @@ def parse_schema(toml_text: str) -> Schema:
     schema = _read_schema(lambda: tomllib.loads(toml_text, parse_float=Decimal), is_encoded=False)
     for column in schema.list_all_columns():
         try:
+            if column.sort_rank:
+                raise InvalidSchema("only the coordinator sets the field 'sort_rank'; remove it")
             matches_pattern(column, "")  # Compiles the pattern.
         except InvalidSchema as error:
             raise InvalidSchema(f"invalid schema: column {column.name!r}: {error}") from None

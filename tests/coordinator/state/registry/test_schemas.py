@@ -10,13 +10,14 @@ from stickystats.cli.steward.joining import _print_offer, describe_approval
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.registry import schemas
 from stickystats.protocol import schema_transfer
-from stickystats.query.schema.model import encode_schema, parse_schema
+from stickystats.query.schema.model import decode_schema, encode_schema, parse_schema
 from stickystats.site.commit.participant import Participant
 from stickystats.site.state.model import Dataset
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
 from tests.support.repair import finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 
+BOOLEAN = 'type = "boolean"'
 WEIGHT_COLUMN = 'columns.weight = { type = "integer", min = 0, max = 255 }'
 
 
@@ -180,29 +181,80 @@ def test_extension_keeps_the_column_that_a_code_set_reads(
     assert len(coordinator.machine.state.datasets[DATASET].schemas) == 3 - is_refused
 
 
+def create_event_schema(**declarations_by_table):
+    lines = []
+    for table, declarations in declarations_by_table.items():
+        start = {"start": 'type = "date", min = 1990-01-01, max = 2030-12-31'}
+        lines += [
+            f"events.{table}.{it} = {{ {text} }}" for it, text in (start | declarations).items()
+        ]
+    return create_schema("a", "\n".join(lines))
+
+
+def create_labs_schema(*names):
+    return create_event_schema(labs=dict.fromkeys(names, BOOLEAN))
+
+
 @pytest.mark.parametrize(
-    ("old_names", "added_name", "rules_version", "is_refused"),
+    ("old_names", "added_name", "rules_version", "expected_rank"),
     [
-        (("value",), "analyser", 3, True),
-        (("value",), "Ward", 3, True),
-        (("amount", "value"), "unit", 3, True),
-        (("value",), "ward", 3, False),
-        (("amount",), "analyser", 3, False),
-        ((), "analyser", 3, False),
-        (("value",), "analyser", 2, False),
+        (("value",), "analyser", 3, 1),
+        (("value",), "Ward", 3, 1),
+        (("amount", "value"), "unit", 3, 1),
+        (("value",), "ward", 3, 0),
+        (("amount",), "analyser", 3, 0),
+        ((), "analyser", 3, 0),
+        (("value",), "analyser", 2, 0),
     ],
 )
 def test_extension_keeps_the_order_of_events(
-    coordinator, old_names, added_name, rules_version, is_refused
+    coordinator, old_names, added_name, rules_version, expected_rank
 ):
-    lines = ['events.labs.start = { type = "date", min = 1990-01-01, max = 2030-12-31 }']
-    lines += [f'events.labs.{name}.type = "boolean"' for name in (*old_names, added_name)]
-    extend_schema(coordinator, create_schema("a", "\n".join(lines[:-1])))
+    extend_schema(coordinator, create_labs_schema(*old_names))
     coordinator.machine.state.rules_version = rules_version
-    command = commands.ExtendSchema(create_schema("a", "\n".join(lines)))
-    refusal = coordinator.submit(command).refusal
-    assert bool(refusal and "sorts after 'value'" in refusal.detail) == is_refused
-    assert len(coordinator.machine.state.datasets[DATASET].schemas) == 3 - is_refused
+    command = commands.ExtendSchema(create_labs_schema(added_name, *old_names))
+    assert [coordinator.submit(command).refusal for _ in range(2)] == [None, None]
+    _, _, encoded = coordinator.dataset.schemas
+    ranks = {it.name: it.sort_rank for it in decode_schema(encoded).tables[0].columns}
+    assert ranks == dict.fromkeys(("start", *old_names), 0) | {added_name: expected_rank}
+    assert (encoded == command.schema) == (expected_rank == 0)
+
+
+def test_column_that_needs_a_rank_waits_for_every_site_to_upgrade(coordinator):
+    extend_schema(coordinator, create_labs_schema("value"))
+    coordinator.machine.state.protocol_versions["site-b"] = 7
+    outcome = coordinator.submit(commands.ExtendSchema(create_labs_schema("unit", "value")))
+    assert "site-b must upgrade" in outcome.refusal.detail
+    extend_schema(coordinator, create_labs_schema("value", "ward"))
+
+
+@pytest.mark.parametrize(
+    ("systems", "other_name", "rules_version", "expected"),
+    [
+        ((None, None, "icd10", "atc"), "is_inpatient", 3, "must keep equal systems"),
+        ((None, None, "icd10", None), "is_inpatient", 3, "must keep equal systems"),
+        ((None, None, "icd10", "icd10"), "is_inpatient", 3, None),
+        (("icd10", None, "icd10", "atc"), "is_inpatient", 3, None),
+        ((None, None, "icd10", "atc"), "admitted", 3, None),
+        ((None, None, "icd10", "atc"), "is_inpatient", 2, None),
+    ],
+)
+def test_declaration_keeps_the_order_of_a_union(
+    coordinator, systems, other_name, rules_version, expected
+):
+    tables = [
+        {
+            "code": 'type = "code"' + (f', system = "{system}"' if system else ""),
+            other_name: BOOLEAN,
+        }
+        for system in systems
+    ]
+    extend_schema(coordinator, create_event_schema(diagnoses=tables[0], drugs=tables[1]))
+    coordinator.machine.state.rules_version = rules_version
+    schema = create_event_schema(diagnoses=tables[2], drugs=tables[3])
+    refusal = coordinator.submit(commands.ExtendSchema(schema)).refusal
+    assert expected in refusal.detail if expected else refusal is None
+    assert len(coordinator.dataset.schemas) == (2 if expected else 3)
 
 
 def test_schema_beyond_the_size_limit_is_refused(coordinator, monkeypatch):

@@ -37,13 +37,11 @@ from stickystats.protocol.roster import (
     check_roster,
     get_roster_id,
 )
+from stickystats.query.events.event_order import check_union_extension, rank_added_columns
 from stickystats.query.identity import get_network_snapshot_id
 from stickystats.query.schema.code_declarations import keep_code_spellings
-from stickystats.query.schema.event_tables import (
-    check_code_column_extension,
-    check_event_order_extension,
-)
-from stickystats.query.schema.model import check_schema_extension, decode_schema
+from stickystats.query.schema.event_tables import check_code_column_extension
+from stickystats.query.schema.model import check_schema_extension, decode_schema, encode_schema
 
 
 class Registry:
@@ -202,17 +200,26 @@ class Registry:
             case commands.ProposeRoster():
                 self._propose_roster(command)
             case commands.ExtendSchema():
-                versions = self.get_dataset(decode_schema(command.schema).dataset).schemas
-                if (encoded := keep_code_spellings(versions[-1], command.schema)) != versions[-1]:
-                    schemas.check_schema_size(self._state, encoded)
-                    schema = decode_schema(encoded)
-                    check_schema_extension(previous := decode_schema(versions[-1]), schema)
-                    if self._state.rules_version >= 3:
-                        check_code_column_extension(previous.tables, schema.tables)
-                        check_event_order_extension(previous.tables, schema.tables)
-                    schemas.check_legacy_patterns(self._state, previous, schema)
-                    versions.append(encoded)
+                self._extend_schema(command.schema)
         self._state.offer_version += 1
+
+    def _extend_schema(self, encoded: bytes) -> None:
+        state, dataset = self._state, self.get_dataset(decode_schema(encoded).dataset)
+        encoded = keep_code_spellings(dataset.schemas[-1], encoded)
+        previous, schema = decode_schema(dataset.schemas[-1]), decode_schema(encoded)
+        if state.rules_version >= 3 and (ranked := rank_added_columns(previous, schema)) != schema:
+            schema, encoded = ranked, encode_schema(ranked)
+        if encoded == dataset.schemas[-1]:
+            return
+        schemas.check_schema_size(state, encoded)
+        check_schema_extension(previous, schema)
+        if state.rules_version >= 3:
+            check_code_column_extension(previous.tables, schema.tables)
+            check_union_extension(previous, schema)
+            if any(column.sort_rank for column in schema.list_all_columns()):
+                schemas.check_rank_support(state, self._archive.get_roster(dataset.roster_id))
+        schemas.check_legacy_patterns(state, previous, schema)
+        dataset.schemas.append(encoded)
 
     def record_position(self, site_name: str, position: Position) -> None:
         site = self._state.sites[site_name]

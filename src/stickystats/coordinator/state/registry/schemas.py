@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.model import CoordinatorState, Dataset
 from stickystats.protocol.messages import DatasetView
+from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import (
     MAX_SCHEMA_BYTES,
     MAX_TOTAL_SCHEMA_BYTES,
@@ -28,6 +29,8 @@ from stickystats.query.schema.model import (
     encode_schema,
     is_schema_subset,
 )
+
+SORT_RANK_PROTOCOL_VERSION = 8
 
 
 def get_schema_versions(dataset: Dataset) -> dict[bytes, int]:
@@ -93,6 +96,16 @@ def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
             f"the schema versions of all datasets would have {total_bytes:,} bytes; "
             f"the limit is {MAX_TOTAL_SCHEMA_BYTES:,}"
         )
+
+
+def check_rank_support(state: CoordinatorState, roster: Roster) -> None:
+    """A site of an earlier version cannot decode a schema that has a `sort_rank`."""
+    for site in roster.site_names:
+        if state.protocol_versions.get(site, 0) < SORT_RANK_PROTOCOL_VERSION:
+            raise ValueError(
+                f"{site} must upgrade to version 0.8.0 before an event table can gain a column "
+                "whose name sorts before an existing one"
+            )
 
 
 def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> None:

@@ -20,7 +20,7 @@ from stickystats.query.events.planning.vectors import (
     clamp_units,
     merge_extents,
 )
-from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS
+from stickystats.query.schema.event_tables import DATE_COLUMNS, PERIOD_COLUMNS, get_order_key
 from stickystats.query.schema.model import Column
 
 Columns = dict[str, Column]
@@ -28,7 +28,8 @@ Columns = dict[str, Column]
 
 def list_order_columns(columns: Columns) -> list[str]:
     """Return the columns that order events. A period follows from the start."""
-    return [*DATE_COLUMNS, *sorted(columns.keys() - {*DATE_COLUMNS, *PERIOD_COLUMNS})]
+    names = columns.keys() - {*DATE_COLUMNS, *PERIOD_COLUMNS}
+    return [*DATE_COLUMNS, *sorted(names, key=lambda name: get_order_key(columns[name]))]
 
 
 def get_sum_extent(terms: Vector) -> Extent:
