@@ -20,11 +20,11 @@ def test_source_with_an_outlier_loads_under_its_draft(tmp_path):
     assert validate_sources(parse_schema(draft_schema([path]).text), [path]).row_count == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partial overlap counts twice")
-def test_overlapping_event_files_are_refused_or_counted_once(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="declared parts are only sampled")
+def test_overlapping_parts_are_refused_or_counted_once(tmp_path):
     sources, options = write_export(tmp_path, {"labs": None})
     event_paths = list(options.event_paths)
-    for name, years in {"early": range(2000, 2020), "late": range(2015, 2030)}.items():
+    for name, years in {"part1": range(2000, 2020), "part2": range(2015, 2030)}.items():
         rows = "".join(f"{key},{year}-01-15,A1,{key}\n" for year in years for key in (1, 2, 3))
         path = write_csv(tmp_path, "id,start,code,value\n" + rows, f"{name}.csv")
         event_paths.append(("labs", path))

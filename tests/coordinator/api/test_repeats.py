@@ -92,7 +92,7 @@ def test_new_release_keeps_the_request_order_during_an_upgrade(coordinator):
 
 @pytest.mark.parametrize(
     ("other_column", "message"),
-    [("", "needs one column of type code"), ('reason = { type = "code" }', "only code column")],
+    [("", "needs one column of type code"), ('cause = { type = "code" }', "only code column")],
 )
 def test_code_declaration_keeps_a_saved_request_valid(coordinator, other_column, message):
     def create_version(declaration):
