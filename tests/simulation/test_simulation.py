@@ -105,6 +105,7 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
     counters = run_passing_seeds(range(150)) + run_passing_seeds(range(6), "incarnations")
+    counters += run_passing_seeds(range(10), "replacements")
     assert EXPECTED_COVERAGE - counters.keys() == set()
 
 
