@@ -35,4 +35,11 @@ The simulator of 0.7.0 cancels nothing, which is why the third row exists.
 - The checker reported keys that a cancellation had not freed. That is the behaviour of rules 2 for a shared request, so
   the load reuses such a key only after the coordinator's upgrade.
 - At 15 sessions a second, one call of the Python client exceeded its 20 s. Requests with events and large ones had been
-  waiting for 7 s and more since the start, so the upgrade was not the cause. The test's client waits 120 s.
+  waiting for 7 s and more since the start, so the upgrade was not the cause. The test's timeout was raised to 120 s, which
+  was wrong, and is 20 s again. A 0.7.0 coordinator runs one heavy release per analyst at a time, so a large one queues behind the
+  delays of those with events. 0.8.0 has a lane for events. The slowest call of the client, in one run each on 2 sites and 3 cores:
+
+  | Sessions a second | Coordinator upgraded first | Coordinator upgraded last |
+  |---|---|---|
+  | 5, as in the test | 1.2 s | 2.0 s |
+  | 15 | 1.1 s | 10.4 s, before the coordinator's upgrade |

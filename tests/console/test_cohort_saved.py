@@ -5,8 +5,8 @@ import json
 import pytest
 from playwright.sync_api import expect
 
-from tests.console.cohort_page import get_region, open_builder
-from tests.support.browser import download_file, get_button, sign_in
+from tests.console.cohort_page import add_concept, get_region, open_builder
+from tests.support.browser import download_file, get_button, hold_requests, sign_in
 from tests.support.diagnoses import DIABETES, publish_extension, start_diagnosis_network
 
 
@@ -64,3 +64,27 @@ def test_saved_text_form_keeps_a_criterion_on_the_entry_record(page, network):
     expect(page.locator(".reading")).to_contain_text(
         "Group A has an entry record with an end date on or after 2020-01-05"
     )
+
+
+def test_saved_set_that_arrives_late_keeps_the_next_search(page, network):
+    with network.create_client() as client:
+        fields = {"dataset": "clinical", "column": "conditions", "title": "Reflux"}
+        client.code_sets.save("reflux", {"codes": ["K21.0"]}, **fields)
+    open_builder(page, network)
+    with hold_requests(page, "**/v1/code-sets/reflux*"):
+        add_concept(page, "reflux", "Reflux")
+        page.get_by_role("searchbox").first.fill("I10")
+    expect(page.locator(".selected")).to_contain_text("K21.0")
+    assert page.get_by_role("searchbox").first.input_value() == "I10"
+
+
+def test_saved_cohort_keeps_the_focus_when_later_results_arrive(page, network):
+    open_builder(page, network)
+    get_button(page, "Open").click()
+    link, other_link = (page.get_by_role("link", name=name) for name in ("Pinned", "Compared"))
+    expect(other_link).to_be_visible()
+    with hold_requests(page, "**/v1/cohorts?*"):
+        page.get_by_label("Search by title").fill("pinned")
+        link.focus()
+    expect(other_link).to_have_count(0)
+    assert link.evaluate("(element) => element === document.activeElement")

@@ -15,6 +15,7 @@ from tests.support.browser import (
     download_file,
     enter_token,
     get_button,
+    hold_requests,
     sign_in,
     submit_request,
     wait_for_estimate,
@@ -31,6 +32,17 @@ def test_wrong_token_is_explained_and_sign_out_forgets_the_token(page, network):
     assert (
         page.evaluate("sessionStorage.length + localStorage.length + document.cookie.length") == 0
     )
+
+
+def test_sign_on_settings_do_not_take_the_focus_from_the_token(page, network):
+    page.goto(network.url)
+    token_field = page.get_by_label("Token", exact=True)
+    expect(token_field).to_be_focused()
+    with hold_requests(page, "**/v1/sign-on", json={"is_enabled": True, "issuer": network.url}):
+        page.reload()
+        token_field.click()
+    expect(get_button(page, "Use single sign-on")).to_be_visible()
+    assert token_field.evaluate("(element) => element === document.activeElement")
 
 
 def test_histogram_is_estimated_released_and_downloaded(page, network):

@@ -60,6 +60,17 @@ def get_button(page, name):
     return page.get_by_role("button", name=name, exact=True)
 
 
+@contextmanager
+def hold_requests(page, pattern, **response):
+    """Delay matching requests, at least one, until the exit. `response` replaces the server's."""
+    routes = []
+    page.route(pattern, lambda route: routes.append(route))
+    yield
+    wait_until(lambda: page.evaluate("true") and routes)  # Handlers run only during a call.
+    for route in routes:
+        route.fulfill(**response) if response else route.continue_()
+
+
 def wait_for_estimate(page):
     expect(page.locator("form:not(.stale) .cost")).to_be_visible()
 

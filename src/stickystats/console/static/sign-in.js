@@ -26,14 +26,15 @@ export async function showSignInForms(container, { reason, signal, onToken }) {
   const heading = createElement("h1", {}, "Sign in");
   const notice = reason && createError(reason);
   setChildren(container, createElement("section.card.sign-in", {}, heading, notice, tokenForm));
-  input.focus();
 
   // A token works without this response, so a failure leaves the page as it is.
   const signOn = await waitForJson("/v1/sign-on", { signal }).catch(() => null);
-  if (!signOn?.is_enabled) return;
+  // The focus is set only now, since moving it later would lose what the user is about to type.
+  const isFocusFree = [document.body, container].includes(document.activeElement);
+  if (!signOn?.is_enabled) return isFocusFree && input.focus();
   const button = createElement("button.primary", {}, "Use single sign-on");
   const hint = createHint(`Sign in with your account at ${new URL(signOn.issuer).host}.`);
   tokenForm.before(createForm("form.stack.compact", startSignOn, hint, button));
   tokenButton.className = "secondary";
-  if (document.activeElement === input && !input.value) button.focus();
+  if (isFocusFree) button.focus();
 }

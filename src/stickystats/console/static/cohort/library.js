@@ -8,6 +8,7 @@ import {
   createError,
   createHint,
   createLoader,
+  refreshChildren,
   setChildren,
 } from "../ui/dom.js";
 import { createField, createInput, FieldError } from "../ui/fields.js";
@@ -121,7 +122,7 @@ export function createCohortFinder(pageSignal, onClose) {
     try {
       await waitForDelay(SEARCH_DELAY_MS, signal);
       const items = await searchItems("cohort", input.value, signal);
-      setChildren(
+      refreshChildren(
         results,
         renderCohortLinks(items),
         !items.length && createHint(input.value ? "None matches." : "Nobody has saved one yet."),

@@ -171,10 +171,8 @@ export class ConceptSearch {
     const renderRow = (concept) => {
       const name = concept.name ?? `Code ${concept.code}, as typed`;
       const addConcept = async (isExcluded) => {
-        const statusText = await this.#owner.addConcept(concept, isExcluded);
-        if (center) return (this.#status.textContent = statusText);
-        this.close(statusText);
-        this.input.focus();
+        if (!center) this.#dismiss(); // Not after a response, when the user may be typing again.
+        this.#status.textContent = await this.#owner.addConcept(concept, isExcluded);
       };
       const createAction = (text, label, onclick, variant = "quiet") =>
         createButton(text, onclick, variant, { "aria-label": `${label} ${name}` });
