@@ -7,6 +7,7 @@ from setuptools import Extension, setup
 EXTENSION_NAMES = [
     "stickystats.privacy._sampler",
     "stickystats.protocol._numbers",
+    "stickystats.runtime._huge_pages",
     "stickystats.runtime._log_writer",
     "stickystats.protocol._packing",
     "stickystats.protocol._edwards",

@@ -5,6 +5,11 @@ the holder's pid and releases the lock on exit, so a zombie or a reused pid is n
 a replica.
 """
 
+from stickystats.runtime._huge_pages import collapse_pages, reserve_arenas
+
+if __name__ == "__main__":  # Before the other imports, whose objects every wake-up reads.
+    reserve_arenas()
+
 import asyncio
 import fcntl
 import gc
@@ -189,6 +194,7 @@ async def _run_service(
     service = _create_service(config, Lifecycle(overrides_quorum, request_restart, config_path))
     gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)
+    loop.call_soon(collapse_pages)  # After the task's first step, in which a coordinator forks.
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_service, None)
     logger.info("started", extra={"pid": os.getpid()})
