@@ -1,8 +1,8 @@
-"""An event job whose attempt has ended does not start its delay, which can take minutes of CPU."""
+"""An event job whose attempt has ended does not start, or stops. It can take hours of CPU time."""
 
 import asyncio
 import threading
-from contextlib import closing
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,7 +11,11 @@ import uvloop
 from stickystats.site.server import workers
 from stickystats.site.server.analyst_pool import AnalystPool
 from stickystats.site.state.commands import PrepareAttempt
+from stickystats.store.events import stopping
 from stickystats.store.events.plan import EventPlan
+from stickystats.store.scan import snapshot
+from tests.store.events.test_stopping import PATIENTS, PLAN, SCHEMA
+from tests.support.events.stores import PatientStore
 
 TIMEOUT_S = 30
 
@@ -59,3 +63,29 @@ def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
     uvloop.run(run_jobs())
     assert started_attempts == [1, 3, 0, 5]
     assert [number for number, values in results.items() if values == "retry"] == [2, 4]
+
+
+def test_running_job_of_an_aborted_attempt_stops(monkeypatch, tmp_path, caplog):
+    dataset = SimpleNamespace(attempts={}, is_closed=lambda _: False)
+    machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
+    replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
+    store, has_started = PatientStore(SCHEMA, PATIENTS, tmp_path).store, threading.Event()
+
+    async def run_job():
+        result = asyncio.get_running_loop().create_future()
+        async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
+            stores = Mock(acquire=lambda _: nullcontext(store))
+            arguments = (lambda _, values: result.set_result(values), group, bytes(32))
+            with closing(workers.DrawWorkers(replica, stores, None, *arguments)) as draw_workers:
+                entry = PrepareAttempt(0, "study", 1, 0, b"", "ana", "", (), snapshot="s1")
+                draw_workers.start_job(Mock(entry=entry, fingerprint=bytes(32)))
+                await asyncio.to_thread(has_started.wait, TIMEOUT_S)
+                dataset.attempts[1] = "aborted"
+                return await result
+
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: has_started.set() or 10 * TIMEOUT_S)
+    monkeypatch.setattr(stopping, "MIN_STOP_DURATION_S", 0.05)
+    monkeypatch.setattr(workers, "STOP_CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(AnalystPool, "run_job", AsyncMock(return_value=PLAN))
+    assert uvloop.run(run_job()) == "retry"
+    assert not caplog.records

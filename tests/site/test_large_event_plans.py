@@ -1,4 +1,4 @@
-"""A site keeps few plans with large code sets in memory, however many requests wait."""
+"""A site keeps few plans with large code sets or vectors in memory, however many requests wait."""
 
 import asyncio
 import threading
@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 from weakref import WeakSet
 
+import pytest
 import uvloop
 
 from stickystats.query.events.planning.domains import Domain
@@ -20,7 +21,10 @@ from tests.support.network import wait_until
 TIMEOUT_S = 30
 
 
-def test_waiting_requests_keep_no_large_plan(monkeypatch):
+@pytest.mark.parametrize(
+    ("code_count", "memory_share"), [(workers.MAX_SMALL_PLAN_CODES + 1, 0), (1, 0.5)]
+)
+def test_waiting_requests_keep_no_large_plan(code_count, memory_share, monkeypatch):
     machine = SimpleNamespace(state=SimpleNamespace(datasets={}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     analysts = ["ana"] * 10 + [f"other-{index}" for index in range(6)]
@@ -28,10 +32,11 @@ def test_waiting_requests_keep_no_large_plan(monkeypatch):
     plan_counts, started_analysts, results = [], [], []
 
     async def create_plan(*_):
-        domain = Domain(table="labs", bounds=(b"",) * 2 * (workers.MAX_SMALL_PLAN_CODES + 1))
+        domain = Domain(table="labs", bounds=(b"",) * 2 * code_count)
         live_domains.add(domain)
         plan_counts.append(len(live_domains))
-        return EventPlan([], [], [Vector("", domain, (), (), None, 0, 0, False, False)], 1, 0)
+        program = [Vector("", domain, (), (), None, 0, 0, False, False)]
+        return EventPlan([], [], program, 1, 0, memory_share)
 
     def draw_event_values(_self, tasks):
         started_analysts.append(tasks[0].job.entry.analyst)

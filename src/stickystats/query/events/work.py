@@ -182,9 +182,9 @@ def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
     )
     check_cost("work per patient", work, limits.MAX_EVENT_WORK, advice)
     check_cost("work per event", math.ceil(event_work), limits.MAX_WORK_PER_EVENT, advice)
-    size_bytes = _estimate_patient_bytes(program, schema)
-    max_bytes = limits.MAX_PATIENT_BYTES * max(schema.max_events, DEFAULT_MAX_EVENTS)
-    check_cost("memory per patient in bytes", size_bytes, max_bytes // DEFAULT_MAX_EVENTS, advice)
+    segment_count = count_patient_segments(list_domains(program), schema.max_events)
+    size_bytes = _estimate_patient_bytes(program, segment_count)
+    check_cost("memory per patient in bytes", size_bytes, _get_max_patient_bytes(schema), advice)
     advice = "use fewer sets, or split the request"
     kinds = [vector.reference.kind for vector in program if vector.reference]
     description = "number of code sets on the patients' `codes` columns"
@@ -199,7 +199,18 @@ def check_cost(description: str, cost: int, limit: int, advice: str) -> None:
         )
 
 
-def _estimate_patient_bytes(program: list[Vector], schema: Schema) -> int:
+def get_memory_share(program: list[Vector], schema: Schema, segment_count: int) -> float:
+    """`segment_count` is that of `count_patient_segments`."""
+    return _estimate_patient_bytes(program, segment_count) / _get_max_patient_bytes(schema)
+
+
+def _get_max_patient_bytes(schema: Schema) -> int:
+    return (
+        limits.MAX_PATIENT_BYTES * max(schema.max_events, DEFAULT_MAX_EVENTS) // DEFAULT_MAX_EVENTS
+    )
+
+
+def _estimate_patient_bytes(program: list[Vector], segment_count: int) -> int:
     """Estimate `measure_largest_patient` of machine.c. A vector is kept until its last use."""
     domains, live_vectors = list_domains(program), set[Vector]()
     length = max_length = 0
@@ -212,7 +223,7 @@ def _estimate_patient_bytes(program: list[Vector], schema: Schema) -> int:
     return (
         (8 if any(vector.is_wide for vector in program) else 4) * max_length
         + _MAX_SCRATCH_BYTES * max([domain.max_count for domain in domains])
-        + _SEGMENT_BYTES * count_patient_segments(domains, schema.max_events)
+        + _SEGMENT_BYTES * segment_count
     )
 
 

@@ -25,6 +25,7 @@ from stickystats.site.server.scheduler import Lane, Scheduler
 from stickystats.site.server.storage.store_sync import StoreSync
 from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable
 from stickystats.store.events.plan import EventPlan, plan_release
+from stickystats.store.events.stopping import ScanStopped, ScanStopper
 from stickystats.store.manifest import DamagedStore, MigrationPending, read_manifest
 from stickystats.store.scan.delay import MAX_DELAY_RATIO
 from stickystats.store.scan.splitting import CORE_COUNT
@@ -38,9 +39,11 @@ EVENT_LANE_BOUNDS_S = (2.0, 16.0)
 EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
 PLANNING_WORKER_COUNT = 2
 MAX_LIGHT_PLANNING_BYTES = 64 << 10
-# A larger plan takes 5 to 500 MB. It needs a slot while it waits or runs, and an analyst gets one.
-MAX_SMALL_PLAN_CODES = 50_000
+# A larger plan takes 5 to 500 MB, or its scan up to 760 MB instead of 140. It needs a slot while it
+# waits or runs, and an analyst gets one.
+MAX_SMALL_PLAN_CODES, MAX_SMALL_PLAN_MEMORY_SHARE = 50_000, 1 / 16
 LARGE_PLAN_SLOT_COUNT = 4
+STOP_CHECK_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +54,7 @@ class _Task(NamedTuple):
     is_after_repair: bool
     plan: EventPlan | None = None
     completed: asyncio.Event | None = None
+    stopper: ScanStopper | None = None
 
 
 _get_target = attrgetter("key", "job.schema")
@@ -140,16 +144,18 @@ class DrawWorkers:
         """A task that waits for a slot for large plans keeps no plan, and creates it again."""
         if (plan := await self._create_plan(task)) is None:
             return
-        if plan.count_codes() <= MAX_SMALL_PLAN_CODES:
-            return self._queue_event_task(task, plan)
+        if (
+            plan.count_codes() <= MAX_SMALL_PLAN_CODES
+            and plan.memory_share <= MAX_SMALL_PLAN_MEMORY_SHARE
+        ):
+            self._queue_event_task(task, plan)
+            return
         lock = self._large_plan_locks.setdefault(task.job.entry.analyst, asyncio.Lock())
         if lock.locked() or self._large_plan_slots.locked():
             plan = None
         async with lock, self._large_plan_slots:
             if plan := plan or await self._create_plan(task):
-                completed = asyncio.Event()
-                self._queue_event_task(task._replace(completed=completed), plan)
-                await completed.wait()
+                await self._queue_event_task(task, plan).wait()
 
     async def _create_plan(self, task: _Task) -> EventPlan | None:
         """Without a plan, this completes `task`."""
@@ -171,11 +177,26 @@ class DrawWorkers:
         self._complete_task(task, result)
         return None
 
-    def _queue_event_task(self, task: _Task, plan: EventPlan) -> None:
+    def _queue_event_task(self, task: _Task, plan: EventPlan) -> asyncio.Event:
+        """Return an event that is set when the task completes."""
         lane_index = bisect_left(EVENT_LANE_BOUNDS_S, plan.patient_time_s * MAX_DELAY_RATIO)
-        analyst = task.job.entry.analyst
-        self._event_scheduler.submit_task(task._replace(plan=plan), analyst, lane_index)
+        completed, stopper = asyncio.Event(), ScanStopper(plan.patient_time_s)
+        queued_task = task._replace(plan=plan, completed=completed, stopper=stopper)
+        self._event_scheduler.submit_task(queued_task, task.job.entry.analyst, lane_index)
         self._drop_obsolete_event_tasks()
+        self._stop_obsolete_scan(task, completed, stopper)
+        return completed
+
+    def _stop_obsolete_scan(
+        self, task: _Task, completed: asyncio.Event, stopper: ScanStopper
+    ) -> None:
+        """Repeats until the task completes."""
+        if not completed.is_set():
+            if self._is_task_obsolete(task):
+                stopper.request_stop()
+            asyncio.get_running_loop().call_later(
+                STOP_CHECK_INTERVAL_S, self._stop_obsolete_scan, task, completed, stopper
+            )
 
     def _is_task_obsolete(self, task: _Task) -> bool:
         """An abort leaves its job with the participant. A restored release has attempt 0."""
@@ -186,7 +207,6 @@ class DrawWorkers:
         return not self._replica.is_job_needed(task.job)
 
     def _drop_obsolete_event_tasks(self) -> None:
-        """A running task stays: only the real scan would postpone its stop, and so be visible."""
         for task in self._event_scheduler.remove_tasks(self._is_task_obsolete):
             self._complete_task(task, "retry")
 
@@ -200,7 +220,9 @@ class DrawWorkers:
         is_store_unavailable = isinstance(result, StoreUnavailable)
         if isinstance(result, MigrationPending):
             self._store_sync.request_successor(task.key)
-        if isinstance(result, MigrationPending) or (is_store_unavailable and task.job.is_delegated):
+        if isinstance(result, MigrationPending | ScanStopped) or (
+            is_store_unavailable and task.job.is_delegated
+        ):
             result = "retry"  # StoreSync reports the cause. A leader must not wait for its repair.
         elif is_store_unavailable and not task.is_after_repair:
             self._task_group.create_task(self._recover_store(task))
@@ -261,7 +283,7 @@ class DrawWorkers:
         return [results.get(task.job, "retry") for task in tasks]
 
     def _draw_event_values(self, tasks: list[_Task]) -> list[DrawValues]:
-        ((job, key, _, plan, _),) = tasks
+        ((job, key, _, plan, _, stopper),) = tasks
         assert plan is not None
         if not self._replica.is_job_needed(job):
             return ["retry"]
@@ -269,5 +291,5 @@ class DrawWorkers:
         with self._stores.acquire(key) as store:
             if store.misses_undotted_codes(job.unpaid_statistics, self._noise_key):
                 return ["undotted"]
-            true_values = store.evaluate_plan(plan)
+            true_values = store.evaluate_plan(plan, stopper=stopper)
         return [compute_noisy_values(true_values, job, self._noise_key)]

@@ -29,6 +29,8 @@ def run_program(
     padding_bytes: bytes,
     padding_time_s: float,
     padding_seed: int,
+    stop_requested_at_ns: Array,
+    stop_duration_s: float,
     scan_blocks: Callable[[object], object] | None = None,
     /,
 ) -> int:
@@ -43,6 +45,9 @@ def run_program(
 
     The call also spends `padding_time_s` of CPU time on synthetic patients, whose values are the
     PADDING_BYTES of `padding_bytes`.
+
+    Another thread can set the one int64 of `stop_requested_at_ns` to this thread's CPU time. The
+    call then fails, `stop_duration_s` of CPU time later.
 
     With `scan_blocks`, each output has only `_scan.BLOCK_ROWS` rows. It is called with a block
     source for one call of `_scan.scan_rows`, which then runs the program and its padding.

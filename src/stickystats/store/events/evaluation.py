@@ -17,9 +17,11 @@ from stickystats.store.encoding import get_null_ordinal
 from stickystats.store.events import _events
 from stickystats.store.events.layout import count_blocks
 from stickystats.store.events.plan import EventPlan
+from stickystats.store.events.stopping import ScanStopper
 from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks
 from stickystats.store.scan._scan import BLOCK_ROWS, CHUNK_ROWS, LINE_BYTES
+from stickystats.store.scan.delay import sample_delay_s
 
 # Each evaluation draws its limit. At a fixed one, a single event could always split a batch.
 BATCH_BYTES_RANGE = (4 << 20, 12 << 20)
@@ -67,12 +69,13 @@ class EventEvaluation:
         fill_bitmaps: BitmapFiller,
         delay_s: float,
         scan_blocks: BlockScanner | None = None,
+        stopper: ScanStopper | None = None,
     ) -> dict[str, Array]:
         """Return each derived column's planes. Raises ValueError if the file is inconsistent.
 
         With `scan_blocks`, the planes have one block of rows at a time, and only it reads them.
         """
-        program = plan.program
+        program, stopper = plan.program, stopper or ScanStopper(plan.patient_time_s)
         if scan_blocks:
             self._output_plane_bytes = BLOCK_ROWS // 8
         self._dtype = np.dtype(np.int64 if any(item.is_wide for item in program) else np.int32)
@@ -109,13 +112,18 @@ class EventEvaluation:
             _get_padding_bytes(),
             delay_s,
             _random.getrandbits(64),
+            stopper.requested_at_ns,
+            stopper.duration_s,
             partial(scan_blocks, self._outputs) if scan_blocks else None,
         )
         try:
             arena = _idle_arenas.pop()
         except IndexError:
             arena = _events.create_arena()
-        if _events.run_program(arena, *arguments) <= _MAX_IDLE_ARENA_BYTES:
+        # The first possible stop would show when the scan for the bitmaps ended.
+        with stopper.allow_stop(sample_delay_s(plan.patient_time_s) if self._bitmaps else 0):
+            arena_bytes = _events.run_program(arena, *arguments)
+        if arena_bytes <= _MAX_IDLE_ARENA_BYTES:
             _idle_arenas.append(arena)
         return self._outputs
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from stickystats.query.events.planning.domains import count_patient_segments
 from stickystats.query.events.planning.planner import plan_program
 from stickystats.query.events.planning.vectors import Vector, list_domains
-from stickystats.query.events.work import get_patient_work
+from stickystats.query.events.work import get_memory_share, get_patient_work
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic
@@ -22,6 +22,7 @@ class EventPlan(NamedTuple):
     program: list[Vector]
     patient_time_s: float  # The most CPU time that one patient adds to `program`.
     patient_segment_count: int  # Computing it sorts all code sets.
+    memory_share: float = 0  # Of the limit on the memory per patient.
 
     def count_codes(self) -> int:
         """Each code of each distinct set takes over 100 bytes."""
@@ -37,4 +38,7 @@ def plan_release(release: BoundRelease, store_schema: Schema) -> EventPlan:
     if len(program) > _MAX_SHORT_STEP_COUNT:
         patient_time_s *= _LONG_PROGRAM_FACTOR
     segment_count = count_patient_segments(list_domains(program), store_schema.max_events)
-    return EventPlan(release.statistics, columns, program, patient_time_s, segment_count)
+    memory_share = get_memory_share(program, store_schema, segment_count)
+    return EventPlan(
+        release.statistics, columns, program, patient_time_s, segment_count, memory_share
+    )

@@ -29,6 +29,7 @@ from stickystats.store.build.output import Array
 from stickystats.store.events.delay import get_patient_load_time_s
 from stickystats.store.events.evaluation import BlockScanner, EventEvaluation, can_keep_outputs
 from stickystats.store.events.plan import EventPlan, plan_release
+from stickystats.store.events.stopping import ScanStopper
 from stickystats.store.events.tables import EventTables
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
@@ -159,11 +160,11 @@ class Store:
         return self.evaluate_plan(plan_release(release, self.manifest.schema), is_delayed)
 
     def evaluate_plan(
-        self, plan: EventPlan, is_delayed: bool = True
+        self, plan: EventPlan, is_delayed: bool = True, stopper: ScanStopper | None = None
     ) -> list[npt.NDArray[np.int64]]:
-        """As `evaluate_events`. `plan` must be for the manifest's schema."""
+        """As `evaluate_events`. `plan` must be for the manifest's schema. Raises ScanStopped."""
         return self._run_verified(
-            lambda file: self._scan_events(file, plan, is_delayed), is_delayed
+            lambda file: self._scan_events(file, plan, is_delayed, stopper), is_delayed
         )
 
     def _run_verified(
@@ -243,7 +244,7 @@ class Store:
         return values
 
     def _scan_events(
-        self, file: _MappedFile, plan: EventPlan, is_delayed: bool
+        self, file: _MappedFile, plan: EventPlan, is_delayed: bool, stopper: ScanStopper | None
     ) -> list[npt.NDArray[np.int64]]:
         schema, releases = self._extend_schema(plan.columns), [plan.statistics]
         values: list[npt.NDArray[np.int64]] = []
@@ -253,9 +254,9 @@ class Store:
             values.extend(self._scan_releases(file, planner, releases, is_delayed, block_source)[0])
 
         if can_keep_outputs(plan.columns, self.manifest.row_count):
-            scan_planes(self._derive_columns(file, schema, plan, is_delayed))
+            scan_planes(self._derive_columns(file, schema, plan, is_delayed, None, stopper))
         else:
-            self._derive_columns(file, schema, plan, is_delayed, scan_planes)
+            self._derive_columns(file, schema, plan, is_delayed, scan_planes, stopper)
         return values
 
     def _extend_schema(self, columns: list[Column]) -> Schema:
@@ -269,6 +270,7 @@ class Store:
         plan: EventPlan,
         is_delayed: bool,
         scan_blocks: BlockScanner | None = None,
+        stopper: ScanStopper | None = None,
     ) -> dict[str, Array]:
         """Return the planes of the derived columns of `schema`, as `compute_planes` does."""
         row_count, patient_time_s = self.manifest.row_count, plan.patient_time_s * is_delayed
@@ -281,6 +283,7 @@ class Store:
                 lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps)),
                 sample_delay_s(patient_time_s),
                 scan_blocks,
+                stopper,
             )
 
     def _run_program(

@@ -82,7 +82,8 @@ static bool select_runs(Machine *machine, Scan *scan, size_t first_block, size_t
 
 bool bind_codes(Machine *machine, size_t max_run_count) {
     FOR_EACH(index, machine->search_count)
-        if (!run_search(machine, machine->searches + index)) return false;
+        if (is_stop_requested(&machine->context) || !run_search(machine, machine->searches + index))
+            return false;
     size_t run_count = 0;
     FOR_EACH(index, machine->domain_count) {
         const Scan *scan = &machine->domains[index].scan;
@@ -99,6 +100,7 @@ bool list_runs(Machine *machine, size_t first_block) {
     release_runs(machine);
     FOR_EACH(index, machine->domain_count) {
         Scan *scan = &machine->domains[index].scan;
+        if (is_stop_requested(&machine->context)) return false;
         if (scan->runs && !select_runs(machine, scan, first_block, stop_block)) return false;
     }
     return true;

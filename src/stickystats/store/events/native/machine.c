@@ -111,9 +111,11 @@ static void place_vectors(Machine *machine, size_t segment_bytes, size_t size_by
 /* Synthetic values can be out of order or out of range. The later steps run regardless. */
 static bool run_steps(Machine *machine, size_t position, size_t stop_position) {
     for (Step **step = machine->schedule + position; step < machine->schedule + stop_position;
-         step++)
+         step++) {
         if (!(*step)->kernel->run(*step, &machine->context) && !machine->context.synthetic_offsets)
             return false;
+        if (is_stop_requested(&machine->context)) return false;
+    }
     return true;
 }
 
@@ -164,13 +166,14 @@ bool run_vectors(Machine *machine, size_t segment_bytes, size_t size_bytes) {
 }
 
 /* Sets the domains' lengths, and returns the size of the segments. Returns SIZE_MAX for a damaged
- * store, and the arena's size if they do not fit. */
+ * store or a stop, and the arena's size if they do not fit. */
 static size_t select_batch(Machine *machine) {
     Arena arena = machine->arena;
     uint32_t *first = (uint32_t *)arena.data, *cursor = first;
     reset_arena(&arena);
     for (Domain *domain = machine->domains + 1; domain < machine->domains + machine->domain_count;
          domain++) {
+        if (is_stop_requested(&machine->context)) return SIZE_MAX;
         if (!domain->scan.runs) measure_concatenation(machine, domain);
         else if (!machine->kernel_set->select_segments(&machine->context, machine->domains, domain,
                                                        &cursor,
@@ -199,6 +202,14 @@ static bool run_batch(Machine *machine, size_t first_patient, size_t stop_patien
     return run_vectors(machine, segment_bytes, size_bytes);
 }
 
+/* Each call from outside returns through this, so that a stop always takes the same time. */
+static bool check_stop(Machine *machine, bool is_complete) {
+    if (!is_stop_requested(&machine->context)) return is_complete;
+    release_runs(machine);
+    finish_stop(machine);
+    return false;
+}
+
 static bool start_blocks(void *state) {
     Machine *machine = state;
     /* The limit grows with the largest patient, who then causes less than one more batch on
@@ -209,7 +220,7 @@ static bool start_blocks(void *state) {
     machine->max_batch_bytes = patient_bytes + limit;
     if (!reserve_arena(machine, machine->max_batch_bytes)) return false;
     start_padding(machine);
-    return bind_codes(machine, max_run_count);
+    return check_stop(machine, bind_codes(machine, max_run_count));
 }
 
 static bool run_block_range(Machine *machine, size_t first_block, size_t stop_block) {
@@ -221,10 +232,15 @@ static bool run_block_range(Machine *machine, size_t first_block, size_t stop_bl
     return true;
 }
 
+static bool finish_blocks(void *state) {
+    finish_padding(state);
+    return check_stop(state, true);
+}
+
 bool run_blocks(Machine *machine) {
-    if (!start_blocks(machine) || !run_block_range(machine, 0, machine->block_count)) return false;
-    finish_padding(machine);
-    return true;
+    return start_blocks(machine) &&
+           check_stop(machine, run_block_range(machine, 0, machine->block_count)) &&
+           finish_blocks(machine);
 }
 
 /* A block of store/scan has BLOCK_CHUNKS blocks of events. */
@@ -232,10 +248,9 @@ static bool fill_block(void *state, size_t block_index) {
     Machine *machine = state;
     for (Step *step = machine->steps; step < machine->steps + machine->step_count; step++)
         if (step->is_streamed) memset(step->buffer, 0, step->buffer_size_bytes);
-    return run_block_range(machine, block_index * BLOCK_CHUNKS, (block_index + 1) * BLOCK_CHUNKS);
+    size_t first_block = block_index * BLOCK_CHUNKS;
+    return check_stop(machine, run_block_range(machine, first_block, first_block + BLOCK_CHUNKS));
 }
-
-static void finish_blocks(void *state) { finish_padding(state); }
 
 BlockSource create_block_source(Machine *machine) {
     return (BlockSource){machine, start_blocks, fill_block, finish_blocks};

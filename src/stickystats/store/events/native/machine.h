@@ -86,6 +86,8 @@ typedef struct {
     size_t first_segment, stop_segment; /* Of the tile. */
     void *scratch;
     const uint64_t *synthetic_offsets; /* Per column, in a batch of padding.c. Otherwise NULL. */
+    /* The thread's CPU time when another thread requested a stop, or 0. See stopping.py. */
+    const int64_t *stop_requested_at_ns;
 } Context;
 
 typedef struct Step Step;
@@ -158,6 +160,7 @@ typedef struct {
     uint64_t state;       /* Of the random generator. */
     double time_s;        /* The CPU time that is left. */
     double max_batch_time_s;
+    double stop_duration_s;
 } Padding;
 
 typedef struct {
@@ -194,6 +197,8 @@ bool run_blocks(Machine *machine);
 BlockSource create_block_source(Machine *machine);
 void start_padding(Machine *machine);
 void finish_padding(Machine *machine);
+/* Pads until stop_duration_s after the request for a stop. */
+void finish_stop(Machine *machine);
 /* Runs the searches, and sets listed_block_count so that about `max_run_count` runs are listed. */
 bool bind_codes(Machine *machine, size_t max_run_count);
 /* Lists each scan's runs from `first_block`. Call release_runs in either case. */
@@ -208,6 +213,10 @@ size_t measure_vectors(Machine *machine);
 bool run_vectors(Machine *machine, size_t segment_bytes, size_t size_bytes);
 
 void release_arena(Arena *arena);
+
+INLINE bool is_stop_requested(const Context *context) {
+    return __atomic_load_n(context->stop_requested_at_ns, __ATOMIC_RELAXED) != 0;
+}
 
 /* Returns NULL unless MAX_READ_BYTES can be read at each of the first `length` values. */
 INLINE const uint8_t *locate_column(const Context *context, const Scan *scan, size_t column,

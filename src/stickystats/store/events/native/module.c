@@ -249,35 +249,41 @@ static void run_machine(Machine *machine, Arena *arena, PyObject *scan_blocks) {
 static PyObject *run_program(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *instruction_set;
-    Py_buffer mapping, padding_bytes;
-    double padding_time_s;
+    Py_buffer mapping, padding_bytes, stop_request;
+    double padding_time_s, stop_duration_s;
     unsigned long long seed;
     unsigned value_bytes, block_count, max_segment_count, max_batch_bytes;
     PyObject *capsule, *dictionary, *domains, *steps, *scan_blocks = Py_None;
-    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dK|O", &capsule, &instruction_set, &value_bytes,
-                          &mapping, &block_count, &PyList_Type, &domains, &PyList_Type, &steps,
-                          &max_segment_count, &max_batch_bytes, &dictionary, &padding_bytes,
-                          &padding_time_s, &seed, &scan_blocks))
+    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dKy*d|O", &capsule, &instruction_set,
+                          &value_bytes, &mapping, &block_count, &PyList_Type, &domains,
+                          &PyList_Type, &steps, &max_segment_count, &max_batch_bytes, &dictionary,
+                          &padding_bytes, &padding_time_s, &seed, &stop_request, &stop_duration_s,
+                          &scan_blocks))
         return NULL;
     Parser parser = {
         .is_streamed = scan_blocks != Py_None,
-        .machine = {.context = {.mapping = mapping.buf, .mapping_size_bytes = (size_t)mapping.len},
+        .machine = {.context = {.mapping = mapping.buf,
+                                .mapping_size_bytes = (size_t)mapping.len,
+                                .stop_requested_at_ns = stop_request.buf},
                     .value_bytes = value_bytes,
                     .block_count = block_count,
                     .max_segment_count = max_segment_count,
                     .max_batch_bytes = max_batch_bytes,
-                    .padding = {padding_bytes.buf, seed, padding_time_s, 0},
+                    .padding = {padding_bytes.buf, seed, padding_time_s, 0, stop_duration_s},
                     .kernel_set = find_kernels(instruction_set, value_bytes)}};
     Arena *arena = PyCapsule_GetPointer(capsule, ARENA_NAME);
     if (padding_bytes.len != PADDING_BYTES)
         PyErr_Format(PyExc_ValueError, "padding_bytes has %zd bytes, expected %zu",
                      padding_bytes.len, PADDING_BYTES);
+    else if (stop_request.len != 8 || (uintptr_t)stop_request.buf % 8)
+        PyErr_SetString(PyExc_ValueError, "stop_request must be one aligned int64");
     else if (arena && parse_program(&parser, dictionary, domains, steps))
         run_machine(&parser.machine, arena, scan_blocks);
     for (void **allocation; (allocation = parser.allocations); free(allocation))
         parser.allocations = *allocation;
     PyBuffer_Release(&mapping);
     PyBuffer_Release(&padding_bytes);
+    PyBuffer_Release(&stop_request);
     return PyErr_Occurred() ? NULL : PyLong_FromSize_t(arena->size_bytes);
 }
 

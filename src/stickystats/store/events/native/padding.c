@@ -95,11 +95,15 @@ static double run_synthetic_batches(Machine *machine, double max_time_s) {
     uint64_t offsets[MAX_COLUMN_COUNT];
     Context context = machine->context;
     /* The range of patients is empty, so no output is written. */
-    machine->context = (Context){
-        .mapping = padding->bytes, .mapping_size_bytes = PADDING_BYTES, .synthetic_offsets = offsets};
+    machine->context = (Context){.mapping = padding->bytes,
+                                 .mapping_size_bytes = PADDING_BYTES,
+                                 .synthetic_offsets = offsets,
+                                 .stop_requested_at_ns = context.stop_requested_at_ns};
     double start_s = get_cpu_time_s(), time_s = 0;
     Shape shape = {0};
-    for (size_t repeat_count = 0; time_s + padding->max_batch_time_s < max_time_s; repeat_count--) {
+    for (size_t repeat_count = 0;
+         time_s + padding->max_batch_time_s < max_time_s && !is_stop_requested(&context);
+         repeat_count--) {
         if (!repeat_count) { /* With a new shape per batch, a long probe would average them out. */
             shape = sample_shape(padding);
             repeat_count = MAX_REPEAT_COUNT / (1 + sample_below(padding, MAX_REPEAT_COUNT));
@@ -130,5 +134,16 @@ void finish_padding(Machine *machine) {
     double stop_s = get_cpu_time_s() + machine->padding.time_s;
     run_synthetic_batches(machine, machine->padding.time_s);
     /* A whole number of equal batches would leave the scan's duration as the remainder. */
+    while (get_cpu_time_s() < stop_s && !is_stop_requested(&machine->context)) continue;
+}
+
+void finish_stop(Machine *machine) {
+    static const int64_t no_request = 0;
+    const int64_t *requested_at_ns = machine->context.stop_requested_at_ns;
+    double duration_s = machine->padding.stop_duration_s;
+    double stop_s = 1e-9 * (double)*requested_at_ns + duration_s;
+    machine->context.stop_requested_at_ns = &no_request;
+    run_synthetic_batches(machine, stop_s - duration_s / 2 - get_cpu_time_s());
     while (get_cpu_time_s() < stop_s) continue;
+    machine->context.stop_requested_at_ns = requested_at_ns;
 }

@@ -23,7 +23,8 @@ INLINE bool find_next_group(const Step *step, Group *group) {
     return true;
 }
 
-#define FOR_EACH_GROUP(group) for (Group group = {0}; find_next_group(step, &group);)
+#define FOR_EACH_GROUP(group) \
+    for (Group group = {0}; !is_stop_requested(context) && find_next_group(step, &group);)
 
 /* Returns a query's start or stop as an index among the group's items. */
 INLINE uint32_t get_limit(const Step *step, const Group *group, size_t limit_index, size_t query) {

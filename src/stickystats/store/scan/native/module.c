@@ -20,8 +20,7 @@ static bool run_program(const Program *program, const Kernel *kernel) {
     const BlockSource *source = program->source;
     if (source && !source->start_blocks(source->state)) return false;
     if (!kernel->run_blocks(program)) return false;
-    if (source) source->finish_blocks(source->state);
-    return true;
+    return !source || source->finish_blocks(source->state);
 }
 
 static const Kernel *find_kernel(const char *name) {

@@ -200,7 +200,7 @@ typedef struct {
     void *state;
     bool (*start_blocks)(void *state);
     bool (*fill_block)(void *state, size_t block_index); /* In ascending order, from 0. */
-    void (*finish_blocks)(void *state);
+    bool (*finish_blocks)(void *state);
 } BlockSource;
 #define BLOCK_SOURCE_NAME "stickystats.store.scan.block_source"
 
