@@ -15,6 +15,7 @@ DESCRIPTIONS = {
     "etcd_writes": "the same faults' effect on the writes of an etcd cluster",
     "history": "latency, memory and restarts after millions of releases",
     "coordinator": "the coordinator's CPU time and bytes per release, by stage",
+    "coordinator_rounds": "the CPU time of its event loops, with scripted sites",
     "replicated_write": "the latency and CPU time of one replicated write",
     "scan": "the CPU time of one site's scan",
     "load": "the time to validate and build one site's rows",

@@ -25,6 +25,7 @@ from stickystats.ingest.load import load_snapshot
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol import messages
 from stickystats.protocol.document import assemble_document, expand_document
+from stickystats.protocol.roster import Roster
 from stickystats.query.request import Pooling, canonicalize_request, decode_request
 from stickystats.query.schema.model import encode_schema, load_schema
 from stickystats.store.options import LoadOptions
@@ -43,21 +44,28 @@ def time_call(function, *arguments):
     return function(*arguments), 1000 * (time.process_time() - start_s)
 
 
+def create_genesis(roster: Roster, schema: bytes) -> tuple[commands.Command, ...]:
+    return (
+        *(commands.RegisterSite(member, b"authority") for member in roster.members),
+        commands.CreateDataset(roster.lineage, schema, "rho", tuple(roster.site_names)),
+        commands.CreateAnalyst(ANALYST, bytes(32), True, quota={DATASET: BUDGET}),
+    )
+
+
+def create_site_event(roster: Roster) -> messages.SiteEvent:
+    """Return the event of a site that has published one snapshot."""
+    snapshots = {"s1": messages.SnapshotView(None, 1, bytes(32), False)}
+    view = messages.DatasetView(roster.lineage, BUDGET, messages.Policy(), (), "s1", snapshots)
+    return messages.SiteEvent(1, messages.Position(1, bytes(32), bytes(32)), {DATASET: view})
+
+
 def create_machine(site_count: int, schema: bytes) -> CoordinatorMachine:
     """Return a state machine in memory, in which every site has published."""
     observer = SimpleNamespace(on_reserved=lambda request: None, on_closed=lambda request: None)
     machine, roster = CoordinatorMachine(MemoryRecords(), None, observer), create_roster(site_count)
-    genesis = (
-        *(commands.RegisterSite(member, b"authority") for member in roster.members),
-        commands.CreateDataset(roster.lineage, schema, "rho", tuple(roster.site_names)),
-        commands.CreateAnalyst(ANALYST, bytes(32), quota={DATASET: BUDGET}),
-    )
-    machine.apply(commands.Genesis(genesis))
-    snapshots = {"s1": messages.SnapshotView(None, 1, bytes(32), False)}
-    view = messages.DatasetView(roster.lineage, BUDGET, messages.Policy(), (), "s1", snapshots)
-    event = messages.SiteEvent(1, messages.Position(1, bytes(32), bytes(32)), {DATASET: view})
+    machine.apply(commands.Genesis(create_genesis(roster, schema)))
     for site in roster.site_names:
-        machine.apply(commands.RecordSiteEvent(site, event))
+        machine.apply(commands.RecordSiteEvent(site, create_site_event(roster)))
     return machine
 
 

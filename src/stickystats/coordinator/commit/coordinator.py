@@ -78,6 +78,10 @@ class Coordinator:
         self._start_assembly = start_assembly
         self._get_time_ms = get_time_ms
         self._now_ms = 0.0
+        # Most replies only count towards a round, so a flush after them has nothing to do until
+        # this time. Every other input resets it.
+        self._deadline_ms = -math.inf
+        self._has_reply = False  # Since the last flush.
         self._submissions = Submissions(group, origin, get_time_ms)
         self._collector = collection.ReplyCollector(group, lambda: self.machine, start_assembly)
         self._slice_caller = SliceCaller(group, self.get_link)
@@ -108,6 +112,7 @@ class Coordinator:
 
         Return a function that stops waiting; the command may still take effect after it.
         """
+        self._request_flush()
         return self._submissions.submit_command(command, callback, call)
 
     def watch_release(self, release_id: bytes, callback: Callable[[], None]) -> Callable[[], None]:
@@ -146,6 +151,7 @@ class Coordinator:
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
+        self._request_flush()
         if self.repairs is not None and self.repairs.run is not None:
             self.repairs.run.add_documents(call_id, documents)
         if self.driver is not None:
@@ -169,6 +175,7 @@ class Coordinator:
             self.driver.interrupt_attempt(request, "closed")
 
     def restore(self, state: bytes | None) -> None:
+        self._request_flush()
         self.machine = RecoveryMachine(self._group.records, state, self)
         self._site_checks = SiteChecks(self.machine, self.signer, self._propose)
         self._closed_ids = list(self._watchers)
@@ -180,6 +187,7 @@ class Coordinator:
         return encode_state(self.machine.state)
 
     def apply(self, command: bytes) -> None:
+        self._request_flush()
         entry = commands.decode_entry(command)
         offer_version = self.machine.state.offer_version
         last_revocation = self.machine.state.revocation_ids[-1:]
@@ -220,6 +228,7 @@ class Coordinator:
         return encode(commands.RecordColdStart(self._origin + self._group.term.to_bytes(8)))
 
     def set_leadership(self, is_leader: bool) -> None:
+        self._request_flush()
         self.driver = self.repairs = None
         self._unacknowledged.clear()
         self._proposed_events.clear()
@@ -255,7 +264,7 @@ class Coordinator:
                 followers,
                 self._get_position,
                 self._site_checks.get_signed_position,
-                lambda site: machine.state.needs_report(site) or machine.state.needs_repair(site),
+                machine.state.select_suspended_sites,
                 self._get_shared_version,
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
@@ -274,12 +283,15 @@ class Coordinator:
             self.driver.now_ms = now_ms
 
     def get_deadline_ms(self) -> float:
+        return max(self._now_ms, self._deadline_ms)
+
+    def _compute_deadline_ms(self) -> float:
         driver = self.driver if self._has_incarnation() else None
         driver_deadline_ms = math.inf if driver is None else driver.get_deadline_ms()
         deadline_ms = min(self._submissions.deadline_ms, self._slice_caller.deadline_ms)
         if self.repairs is not None:
             deadline_ms = min(deadline_ms, self.repairs.deadline_ms)
-        return max(self._now_ms, min(deadline_ms, driver_deadline_ms))
+        return min(deadline_ms, driver_deadline_ms)
 
     def receive(self, peer: Peer, payload: bytes) -> None:
         if peer.group not in self.machine.state.sites:
@@ -291,8 +303,9 @@ class Coordinator:
             return
         link = self.get_link(peer.group)
         if isinstance(message, messages.Reply):
-            self._receive_reply(peer, link, message)
-        elif isinstance(message, messages.Status):
+            return self._receive_reply(peer, link, message)
+        self._request_flush()
+        if isinstance(message, messages.Status):
             self._receive_status(peer, link, message, len(payload))
         elif self.repairs is None or not self._has_incarnation():
             return
@@ -314,6 +327,7 @@ class Coordinator:
             self._receive_history_query(peer, link, message)
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
+        self._request_flush()
         message = _decode_group_message(payload)
         if isinstance(message, SliceCall):
             self._slice_caller.start_slice(name, message, self._now_ms)
@@ -330,12 +344,23 @@ class Coordinator:
             driver.finish_assembly(message.call_id, message.documents)
         else:
             driver.followers.record_progress(name, self._now_ms)
+            members, accepts_reply = self.machine.state.sites, driver.caller.accepts_relayed_reply
             for site, reply in message.replies:
-                link, is_member = self.get_link(site), site in self.machine.state.sites
-                if is_member and driver.caller.accepts_relayed_reply(link, reply):
+                if site in members and accepts_reply(link := self.get_link(site), reply):
                     self._record_reply(driver, link, reply)
 
     def flush(self) -> list[tuple[Peer, bytes]]:
+        has_reply, self._has_reply = self._has_reply, False
+        if has_reply and self._now_ms < self._deadline_ms:
+            return []
+        output = self._take_messages()
+        self._deadline_ms = self._compute_deadline_ms()
+        return output
+
+    def _request_flush(self) -> None:
+        self._deadline_ms = -math.inf
+
+    def _take_messages(self) -> list[tuple[Peer, bytes]]:
         output = [] if self.repairs is None else self.repairs.flush(self._now_ms)
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
@@ -350,7 +375,9 @@ class Coordinator:
         return output + self.driver.flush()
 
     def _receive_reply(self, peer: Peer, link: Link, reply: messages.Reply) -> None:
-        is_relayed = self._slice_caller.add_reply(link.name, reply, self._now_ms)
+        self._has_reply = True
+        if is_relayed := self._slice_caller.add_reply(link.name, reply, self._now_ms):
+            self._deadline_ms = min(self._deadline_ms, self._slice_caller.deadline_ms)
         if self.driver is not None and not is_relayed:
             if reply.position is not None:  # A failure returns without the site's work.
                 max_delay_ms = link.min_round_trip_ms / 2
@@ -363,8 +390,14 @@ class Coordinator:
         position, answer = reply.position, reply.answer
         if position is not None:
             link.record_position(position)
-        driver.caller.record_reply(link, reply, self._now_ms)
-        driver.receive_answer(link, reply.call_id, answer)
+        caller = driver.caller
+        if (call_round := caller.rounds.get(reply.call_id)) and link in call_round.unanswered:
+            caller.record_reply(link, reply, self._now_ms)
+            driver.receive_answer(link, reply.call_id, answer)
+            if link in call_round.unanswered or not call_round.unanswered:
+                self._request_flush()  # The call has failed, or the round has ended.
+            elif caller.deadline_ms < self._deadline_ms:
+                self._deadline_ms = caller.deadline_ms
         if isinstance(answer, messages.Aborted) and position is not None:
             outcomes = settlement.get_outcomes(self.machine.state.sites[link.name], answer)
             if outcomes and link.take_log_credit(len(encode(reply)), self._now_ms):
@@ -470,6 +503,7 @@ class Coordinator:
                     rollback_id=self.machine.state.rollback_id,
                 )
                 self._history_pages.append((peer, self._encode_message(page, link)))
+                self._request_flush()
 
         # Without the read barrier, a deposed leader would omit the latest charges.
         if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:

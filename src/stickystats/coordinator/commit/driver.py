@@ -104,19 +104,20 @@ class Driver:
         call_round = self.caller.rounds.get(call_id)
         if call_round is None or link not in call_round.unanswered or not call_round.transmission:
             return
-        match call_round.body, answer:
-            case messages.Prepare(), messages.Votes() as votes:
-                self._record_votes(call_id, link.name, votes)
-                call_round.vote_signatures.append(votes.signatures)
-                link.vote_time_ms = votes.time_ms
-            case messages.Abort(), messages.Aborted() as outcomes:
-                self._record_abort_outcomes(call_id, link.name, outcomes)
-            case messages.Commit(), messages.Committed(sealed):
-                call_round.sealed_replies[link] = sealed
-            case messages.Commit(), messages.NotPrepared():
-                return self._advance_batch(self.caller.rounds.pop(call_id).attempts, "vote_lost")
-            case _:
-                return self.caller.record_failure(call_round, link)
+        body = call_round.body
+        if isinstance(body, messages.Prepare) and isinstance(answer, messages.Votes):
+            if answer.refusals or answer.postponed or answer.void_predecessors:
+                self._record_votes(call_id, link.name, answer)
+            call_round.vote_signatures.append(answer.signatures)
+            link.vote_time_ms = answer.time_ms
+        elif isinstance(body, messages.Commit) and isinstance(answer, messages.Committed):
+            call_round.sealed_replies[link] = answer.sealed
+        elif isinstance(body, messages.Commit) and isinstance(answer, messages.NotPrepared):
+            return self._advance_batch(self.caller.rounds.pop(call_id).attempts, "vote_lost")
+        elif isinstance(body, messages.Abort) and isinstance(answer, messages.Aborted):
+            self._record_abort_outcomes(call_id, link.name, answer)
+        else:
+            return self.caller.record_failure(call_round, link)
         self.caller.record_answer(call_round, link, self.now_ms)
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))

@@ -11,8 +11,9 @@ each. The leader resends on its own connections, which also tries another path.
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.assembly.slices import SiteCall, SliceCall
@@ -100,11 +101,11 @@ class Caller:
         followers: Followers,
         get_position: Callable[[Link], Position | None],
         get_log_position: Callable[[], LogPosition],
-        is_suspended: Callable[[str], bool],
+        select_suspended_sites: Callable[[Iterable[str]], set[str]],
         get_shared_version: Callable[[Link], int],
     ) -> None:
-        """A site for which `is_suspended` holds gets no call, as if it were unreachable."""
-        self._is_suspended = is_suspended
+        """A suspended site gets no call, as if it were unreachable."""
+        self._select_suspended_sites = select_suspended_sites
         self._get_shared_version = get_shared_version
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
@@ -137,7 +138,7 @@ class Caller:
 
     def send_once(self, body: CallBody, link: Link) -> None:
         """Send a call that belongs to no round."""
-        if link.peer is not None and not self._is_suspended(link.name):
+        if link.peer is not None and self._omit_suspended_links([link]):
             position, encoded = self._get_position(link), self._encode_body(body, (link,))
             call = messages.Call(
                 position, next(self._call_ids), 1, encoded, self._get_log_position()
@@ -199,7 +200,10 @@ class Caller:
     def remove_stalled_followers(self, now_ms: float) -> list[Round]:
         """Resend their calls through the others. Remove and return their commit rounds."""
         commit_rounds = []
-        for call_round in [item for item in self.rounds.values() if item.followers]:
+        delegated_rounds = [item for item in self.rounds.values() if item.followers]
+        if not (delegated_rounds and self._followers.has_slow_follower()):
+            return []
+        for call_round in delegated_rounds:
             due_ms = call_round.sent_ms + call_round.get_transfer_ms(len(call_round.links))
             names, detect_stall = call_round.followers, self._followers.detect_stall
             others = tuple([name for name in names if not detect_stall(name, due_ms, now_ms)])
@@ -264,31 +268,27 @@ class Caller:
 
     def _resend_call(self, call_round: Round, links: list[Link]) -> None:
         self.resend_count += len(links)
-        for link in links:
-            self._send_call(call_round, link, len(link.replicas))
+        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
+        for link in self._omit_suspended_links(links):
+            call = messages.Call(self._get_position(link), *fields, self._get_log_position())
+            self._outbox.add_call(link, call, len(link.replicas))
 
     def _distribute_call(self, call_round: Round, links: list[Link]) -> None:
         # A socket write takes about 60 µs, so the most distant site gets its call first.
-        links.sort(key=lambda link: -link.round_trip_ms)
+        links.sort(key=attrgetter("round_trip_ms"), reverse=True)
+        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
+        is_delegated, log_position = bool(call_round.followers), self._get_log_position()
         slices: dict[str, list[SiteCall]] = defaultdict(list)
-        for link in links:
-            if self._is_suspended(link.name):
-                continue
-            copy_count = link.get_copy_count(is_busy=bool(call_round.followers))
-            if call_round.followers and link.leader_since_ms < call_round.sent_ms:
-                site_call = (link.name, self._get_position(link), copy_count)
-                slices[call_round.get_follower(link)].append(site_call)
+        for link in self._omit_suspended_links(links):
+            position, copy_count = self._get_position(link), link.get_copy_count(is_delegated)
+            if is_delegated and link.leader_since_ms < call_round.sent_ms:
+                slices[call_round.get_follower(link)].append((link.name, position, copy_count))
             else:
-                self._send_call(call_round, link, copy_count)
-        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
+                call = messages.Call(position, *fields, log_position)
+                self._outbox.add_call(link, call, copy_count)
         for name, site_calls in slices.items():
-            self._followers.send_message(
-                name, SliceCall(*fields, site_calls, self._get_log_position())
-            )
+            self._followers.send_message(name, SliceCall(*fields, site_calls, log_position))
 
-    def _send_call(self, call_round: Round, link: Link, copy_count: int) -> None:
-        if self._is_suspended(link.name):
-            return
-        fields = (call_round.call_id, call_round.transmission, call_round.encoded_body)
-        call = messages.Call(self._get_position(link), *fields, self._get_log_position())
-        self._outbox.add_call(link, call, copy_count)
+    def _omit_suspended_links(self, links: list[Link]) -> list[Link]:
+        sites = self._select_suspended_sites(link.name for link in links)
+        return [link for link in links if link.name not in sites] if sites else links

@@ -1,6 +1,7 @@
 """The bounded part of the coordinator's replicated state. History is in `archive`."""
 
 from bisect import bisect_left
+from collections.abc import Iterable
 from hashlib import sha256
 from typing import Literal
 
@@ -394,6 +395,12 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     def needs_repair(self, site: str) -> bool:
         index = bisect_left(self.repaired_sites, site)
         return self.epoch > 0 and self.repaired_sites[index : index + 1] != [site]
+
+    def select_suspended_sites(self, sites: Iterable[str]) -> set[str]:
+        """Return those that get no call until their report or repair is logged."""
+        if not (self.outdated_sites or self.get_open_check() or self.skipped_sites or self.epoch):
+            return set()
+        return {site for site in sites if self.needs_report(site) or self.needs_repair(site)}
 
     def record_reopened_attempts(self) -> None:
         attempts = (request.attempt for request in self.requests.values())

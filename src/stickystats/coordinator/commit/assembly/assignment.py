@@ -165,10 +165,13 @@ class Assemblies:
     def take_abandoned(self, now_ms: float) -> Iterable[Assembly]:
         """Remove the assemblies of failed followers. Raft's heartbeats pace this check."""
         followers = self._followers
+        has_slow_follower = bool(self.pending) and followers.has_slow_follower()
         for call_id, assembly in list(self.pending.items()):
             if now_ms >= assembly.deadline_ms:
                 for name in assembly.count_pending_documents():
                     self.fail_order(call_id, name, now_ms)
+            if not (assembly.has_failed or has_slow_follower):
+                continue
             # After the first document, every slice has been sent.
             names = (
                 assembly.count_pending_documents()

@@ -72,6 +72,10 @@ class Followers:
             if other == name or now_ms < time_ms + FAILURE_BACKOFF_MS:
                 self._failure_times_ms[other] = now_ms
 
+    def has_slow_follower(self) -> bool:
+        """Without one, `detect_stall` is false for every follower."""
+        return any(self._group.is_replica_slow(name) for name in self._names)
+
     def detect_stall(self, name: str, due_ms: float, now_ms: float) -> bool:
         """`due_ms` is the time from which progress is expected."""
         deadline_ms = max(due_ms, self._progress_times_ms[name]) + STALL_TIMEOUT_MS
