@@ -1,4 +1,4 @@
-from stickystats.coordinator.commit.scheduling.batching import BatchInterval, get_heavy_interval_ms
+from stickystats.coordinator.commit.scheduling.batching import BatchInterval
 
 SITE_COUNT = 40
 UNLOADED_MS = 190
@@ -38,8 +38,3 @@ def test_interval_stops_growing_once_batches_are_large():
     interval.record_start(200, now_ms=0)
     interval.record_start(200, now_ms=250)
     assert interval.get_interval_ms(SITE_COUNT) == 80
-
-
-def test_heavy_interval_grows_only_beside_many_light_attempts():
-    assert [get_heavy_interval_ms(40, count) for count in (0, 31, 32, 2000)] == [40, 40, 80, 120]
-    assert get_heavy_interval_ms(280, 2000) == 530

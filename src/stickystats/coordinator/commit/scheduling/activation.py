@@ -15,7 +15,6 @@ from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.scheduling.batching import (
     Batcher,
     BatchInterval,
-    get_heavy_interval_ms,
     split_by_size,
 )
 from stickystats.coordinator.commit.scheduling.scheduler import Scheduler, select_lane
@@ -131,10 +130,7 @@ class AttemptQueue:
         site_count = len(self.get_links(attempts[0].request))
         if not attempts[0].is_heavy:
             self.interval.record_start(len(attempts), now_ms)
-        interval_ms = self.interval.get_interval_ms(site_count)
-        if attempts[0].is_heavy:
-            interval_ms = get_heavy_interval_ms(interval_ms, self._batchers[False].started_count)
-        batcher.record_batch(interval_ms, now_ms)
+        batcher.record_batch(self.interval.get_interval_ms(site_count), now_ms)
         for attempt in attempts:
             attempt.started_ms = now_ms
             if attempt.request.withdrawal:

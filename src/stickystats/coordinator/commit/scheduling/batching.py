@@ -27,11 +27,6 @@ MAX_QUEUEING_DELAY_MS = 1000.0
 RECENT_BATCH_COUNT = 3
 # A larger batch saves little more. It takes longer by its size alone, which looks like queueing.
 EFFICIENT_BATCH_ATTEMPTS = 64
-# Under load a few percent of the releases would cause half of the batches, so the heavy ones get a
-# longer interval: one more per this many started light attempts, up to both limits.
-LIGHT_ATTEMPTS_PER_EXTRA_INTERVAL = 32
-MAX_EXTRA_INTERVAL_COUNT = 2
-MAX_EXTRA_INTERVAL_MS = 250.0
 BURST_MS = 150.0
 MAX_BATCH_DEFINITION_BYTES = 2**20
 MAX_BATCH_VALUES = MAX_CELLS // 2  # Per site.
@@ -66,11 +61,6 @@ class BatchInterval:
         min_interval_ms = BASE_INTERVAL_MS + INTERVAL_MS_PER_SITE * site_count
         interval_ms = INTERVAL_PER_QUEUEING_DELAY * queueing_delay_ms
         return max(min_interval_ms, min(interval_ms, self._efficient_interval_ms))
-
-
-def get_heavy_interval_ms(interval_ms: float, light_count: int) -> float:
-    extra_count = min(light_count // LIGHT_ATTEMPTS_PER_EXTRA_INTERVAL, MAX_EXTRA_INTERVAL_COUNT)
-    return interval_ms + min(extra_count * interval_ms, MAX_EXTRA_INTERVAL_MS)
 
 
 class Batcher:
