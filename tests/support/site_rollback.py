@@ -1,6 +1,5 @@
 """Rollbacks and restores of a site whose applications run on an in-memory log."""
 
-from stickystats.protocol import messages
 from stickystats.site.server.steward.history_server import ReadHistory
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
@@ -45,7 +44,7 @@ class DirectStewardClient:
     def call_leader(self, request):
         if not isinstance(request, ReadHistory):
             return run_handler(self._site.application, request)
-        pages, query = [], messages.HistoryQuery(1, request.section, request.cursor)
+        pages, query = [], request.create_query(1)
         self._site.application.query_history(query, pages.append)
         self._coordinator.exchange_messages(silent_site=self._silent_site)
         return pages[0]

@@ -1,15 +1,16 @@
 """Compares a site's ledger with the coordinator's, draw by draw, on a steward's machine."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from stickystats.privacy.amounts import Unit, parse_amount
+from stickystats.privacy.amounts import Unit, parse_amount, parse_cost
 from stickystats.protocol.messages import (
+    ChargedDraws,
     ChargedStatistics,
     DatasetView,
     HistoryPage,
@@ -18,8 +19,8 @@ from stickystats.protocol.messages import (
     encode,
 )
 from stickystats.protocol.roster import Roster, get_roster_id
-from stickystats.query.identity import get_draw_id, list_drawn_ids
-from stickystats.query.statistics.pricing import get_definition_cost
+from stickystats.query.identity import get_draw_id, get_draw_ids, list_drawn_ids
+from stickystats.query.statistics.pricing import convert_cost, get_definition_cost
 from stickystats.site.server.steward.audit_server import GetAuditHead
 from stickystats.site.server.steward.history_server import GetLocalState, LocalState, ReadHistory
 from stickystats.site.state.audit import decode_audit_event
@@ -29,6 +30,8 @@ from stickystats.steward.client import StewardClient
 
 # Where a draw is charged: "open" is an attempt that the coordinator may have committed.
 Source = Literal["coordinator", "open", "site"]
+
+CACHE_KIB = 32 << 10
 
 _decode_entry = msgspec.msgpack.Decoder(ChargedStatistics).decode
 
@@ -57,8 +60,11 @@ def _create_charges(entry: ChargedStatistics, draws: list[Difference]) -> Restor
 class Comparison:
     """The differences are kept in `database`, since a lost ledger can have millions of draws."""
 
-    def __init__(self, client: StewardClient, database: sqlite3.Connection) -> None:
+    def __init__(
+        self, client: StewardClient, database: sqlite3.Connection, omits_definitions: bool
+    ) -> None:
         self._client = client
+        self._omits_definitions = omits_definitions
         self._database = database
         self._catalogue_cursor = 0
         self.agreed_count = 0
@@ -79,15 +85,14 @@ class Comparison:
         charge of the first read is in the site's ledger, and a charge in that ledger is in one of
         the two reads, however many releases are in flight.
         """
-        for draw in self._read_coordinator(self.open_attempts, saves_catalogue=True):
-            self._insert_draw(draw)
+        self._insert_draws(self._read_coordinator(self.open_attempts, not self._omits_definitions))
         for entry in self._client.read_ledger():
             if entry.state != "charged":
                 continue
             draw_id = bytes.fromhex(entry.draw)
             if not self._remove_draw(draw_id, entry.cost, is_site_only=False):
                 draw = Difference(draw_id, "site", entry.dataset, entry.snapshot, b"", entry.cost)
-                self._insert_draw(draw)
+                self._insert_draws([draw])
         for draw in self._read_coordinator({}):
             self._remove_draw(draw.draw_id, draw.cost, is_site_only=True)
 
@@ -149,8 +154,16 @@ class Comparison:
             return self.local.views[dataset]
         return self.remote.views.get(dataset) if dataset in self.remote.offers else None
 
-    def _insert_draw(self, draw: Difference) -> None:
-        self._database.execute("INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?, ?)", draw)
+    def _read_view(self, dataset: str) -> DatasetView:
+        if self._find_view(dataset) is None:
+            self._read_views()  # The coordinator can log the site's join during the comparison.
+        if (view := self._find_view(dataset)) is None:
+            raise ValueError(f"the coordinator's history has the unknown dataset {dataset!r}")
+        return view
+
+    def _insert_draws(self, draws: Iterable[Difference]) -> None:
+        statement = "INSERT OR REPLACE INTO draws VALUES (?, ?, ?, ?, ?, ?, ?)"
+        self._database.executemany(statement, draws)
 
     def _remove_draw(self, draw_id: bytes, cost: str, is_site_only: bool) -> bool:
         query = "DELETE FROM draws WHERE draw_id = ? AND cost = ? AND (source = 'site') = ?"
@@ -180,10 +193,12 @@ class Comparison:
                     row = (entry.origin and entry.origin.release_id, encode(entry))
                     self._database.execute("INSERT INTO catalogue VALUES (?, ?)", row)
                 yield from self._derive_draws(entry, "coordinator")
+            for group in page.draws:
+                yield from self._expand_draws(group)
 
     def _read_pages(self, section: Section, cursor: int) -> Iterator[HistoryPage]:
         while True:
-            page = self._client.call_leader(ReadHistory(section, cursor))
+            page = self._client.call_leader(ReadHistory(section, cursor, self._omits_definitions))
             yield page
             if page.is_last:
                 return
@@ -191,14 +206,23 @@ class Comparison:
                 raise ValueError(f"the coordinator's {section} cursor stays at {cursor}")
             cursor = page.cursor
 
+    def _expand_draws(self, group: ChargedDraws) -> Iterator[Difference]:
+        if not self._omits_definitions:
+            raise ValueError("the coordinator's history has draws without their definitions")
+        lineage, unit = self._read_view(group.dataset).lineage, self.get_unit(group.dataset)
+        drawn_ids = [group.drawn_ids[i : i + 32] for i in range(0, len(group.drawn_ids), 32)]
+        costs = {cost: convert_cost(parse_cost(cost), unit) for cost in set(group.costs)}
+        draw_ids = get_draw_ids(lineage, group.snapshot, drawn_ids)
+        for draw_id, cost in zip(draw_ids, group.costs, strict=True):
+            yield Difference(
+                draw_id, "coordinator", group.dataset, group.snapshot, b"", costs[cost]
+            )
+
     def _derive_draws(self, entry: ChargedStatistics, source: Source) -> Iterator[Difference]:
         # The cost comes from the definition. If the coordinator stated a cost, it could have an
         # expensive draw restored as charged, for nothing. A false restricted id gains it nothing,
         # because the ledger refuses every request for a draw that it has at another cost.
-        if self._find_view(entry.dataset) is None:
-            self._read_views()  # The coordinator can log the site's join during the comparison.
-        if (view := self._find_view(entry.dataset)) is None:
-            raise ValueError(f"the coordinator's history has the unknown dataset {entry.dataset!r}")
+        view = self._read_view(entry.dataset)
         drawn_ids = list_drawn_ids(entry.definitions, entry.restricted_ids)
         for definition, drawn_id in zip(entry.definitions, drawn_ids, strict=True):
             cost = get_definition_cost(definition, self.get_unit(entry.dataset))
@@ -208,9 +232,11 @@ class Comparison:
 
 
 @contextmanager
-def compare_ledgers(client: StewardClient) -> Iterator[Comparison]:
+def compare_ledgers(client: StewardClient, omits_definitions: bool = False) -> Iterator[Comparison]:
+    """`omits_definitions` needs protocol version 8 at the site, and rules out a restore."""
     # An empty file name is a temporary database, which SQLite deletes itself.
     with closing(sqlite3.connect("")) as database:
-        comparison = Comparison(client, database)
+        database.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
+        comparison = Comparison(client, database, omits_definitions)
         comparison.compare_ledgers()
         yield comparison

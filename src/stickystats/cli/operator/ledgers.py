@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -160,10 +161,10 @@ def reconcile_ledgers(
 
     Exit 1 on a difference, or if --repair leaves part of a site's history unrecovered.
     """
+    from stickystats.cli.common.processes import run_concurrently
     from stickystats.cluster.discovery import find_config_files
     from stickystats.filesystem.presence import is_present
     from stickystats.runtime.config import GROUP_CONFIG_NAME, load_group_config
-    from stickystats.runtime.net.rpc import RpcError
 
     paths = [directory / GROUP_CONFIG_NAME]
     if not is_present(paths[0]):
@@ -174,14 +175,8 @@ def reconcile_ledgers(
             f"{directory} is neither a site's directory nor contains one; only a site can read "
             "both ledgers, so each steward runs this command"
         )
-    failure_count = 0
-    for site_directory in sites:
-        try:
-            failure_count += not _reconcile_site(site_directory, repairs, timeout_s)
-        except RpcError as error:
-            failure_count += 1
-            print(f"{site_directory.name}: not compared: {format_value(str(error))}")
-    if failure_count:
+    results = run_concurrently(partial(_report_site, repairs=repairs, timeout_s=timeout_s), sites)
+    if failure_count := results.count(False):
         raise ValueError(f"{failure_count} of {len(sites)} sites do not agree with the coordinator")
 
 
@@ -210,6 +205,16 @@ def _print_report(report: "RepairReport", prefix: str = "") -> bool:
     return not report.problems
 
 
+def _report_site(site_directory: Path, repairs: bool, timeout_s: float) -> bool:
+    from stickystats.runtime.net.rpc import RpcError
+
+    try:
+        return _reconcile_site(site_directory, repairs, timeout_s)
+    except RpcError as error:
+        print(f"{site_directory.name}: not compared: {format_value(str(error))}")
+        return False
+
+
 def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bool:
     from itertools import islice
 
@@ -226,7 +231,10 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
         "coordinator": "`site restore` adds them to the site",
         "site": "`--repair` adds them to the coordinator",
     }
-    with StewardClient(site_directory, timeout_s) as client, compare_ledgers(client) as comparison:
+    with (
+        StewardClient(site_directory, timeout_s) as client,
+        compare_ledgers(client, client.get_protocol_version() >= 8) as comparison,
+    ):
         name, is_equal = client.site_name, comparison.local.missing_position is None
         print(f"{name}: {comparison.agreed_count:,} draws agree")
         for source, remedy in remedies.items():

@@ -495,13 +495,12 @@ class Coordinator:
                 self.driver.progress.discard_votes(link)
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
+                # The page's added fields reach the site only in that version.
+                supported = reset_added_fields(query, self._get_shared_version(link))
                 page = read_history(
-                    self.machine, link.name, position, query, self.driver, self.signer
+                    self.machine, link.name, position, supported, self.driver, self.signer
                 )
-                page = replace(
-                    page,
-                    rollback_id=self.machine.state.rollback_id,
-                )
+                page = replace(page, rollback_id=self.machine.state.rollback_id)
                 self._history_pages.append((peer, self._encode_message(page, link)))
                 self._request_flush()
 

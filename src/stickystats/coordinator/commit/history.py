@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.commit.catalogue_draws import read_catalogue_draws
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.state.accounting.restrictions import list_draws
@@ -72,6 +73,10 @@ def read_history(
                 number for item in machine.state.requests.values() for number in item.supersedes
             ),
         )
+    if query.section == "catalogue" and query.omits_definitions:
+        size = machine.state.catalogue_size
+        draws, cursor = read_catalogue_draws(machine.archive, site, query.cursor, size)
+        return HistoryPage(position, query.query_id, (), cursor, cursor >= size, draws=draws)
     entries = (
         _iterate_catalogue(machine, site, query.cursor)
         if query.section == "catalogue"

@@ -51,6 +51,15 @@ class ChargedStatistics(Message, frozen=True):
     )
 
 
+class ChargedDraws(Message, frozen=True):
+    """The draws of any number of releases on the site's own `snapshot`, without definitions."""
+
+    dataset: Name
+    snapshot: Name
+    drawn_ids: bytes  # Concatenated; see `list_drawn_ids`.
+    costs: tuple[str, ...]  # One per id, as in its definition, such as "rho=0.1".
+
+
 class UsedNetwork(Message, frozen=True):
     """A network snapshot on which the site has prepared a release."""
 
@@ -67,6 +76,7 @@ class HistoryQuery(Message, frozen=True, tag=16):
     section: Section
     cursor: Number
     is_restoring: Since8[bool] = False  # The site has stopped serving, because of a rollback.
+    omits_definitions: Since8[bool] = False  # "catalogue" may fill `draws` instead of `charges`.
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -85,6 +95,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
     notices: tuple[Text, ...] = ()  # What no further repair can recover.
+    draws: Since8[tuple[ChargedDraws, ...]] = ()
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

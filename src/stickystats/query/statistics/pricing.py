@@ -1,16 +1,19 @@
 """The cost of an encoded definition."""
 
-from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.privacy.amounts import Cost, Unit, format_amount
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.statistics.codec import decode_statistic
 
 
 def get_definition_cost(definition: bytes, unit: Unit) -> str:
     """Return what `definition` charges to a budget in `unit`; raises InvalidRequest."""
-    cost = decode_statistic(definition).cost.convert(unit)
-    if cost is None:
+    return convert_cost(decode_statistic(definition).cost, unit)
+
+
+def convert_cost(cost: Cost, unit: Unit) -> str:
+    if (amount := cost.convert(unit)) is None:
         raise InvalidRequest("a budget in epsilon does not accept rho")
-    return format_amount(cost)
+    return format_amount(amount)
 
 
 def split_cost(definition: bytes) -> tuple[bytes, str]:

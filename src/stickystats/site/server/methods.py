@@ -24,7 +24,7 @@ from stickystats.site.state.steward.offers import Approval
 CHUNK_SIZE_BYTES = 2 << 20
 LIST_TIMEOUT_S = 10.0
 MAX_LOOKUP_CODES = 5000
-LEDGER_PAGE_SIZE = 256  # A page of a long ledger holds the event loop for about 4 ms.
+LEDGER_PAGE_SIZE = 256
 
 ResponseT = TypeVar("ResponseT")
 Offset = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
@@ -83,7 +83,7 @@ class CheckPublish(Request[None], frozen=True):
 
 
 class ReadLedger(Request[list[LedgerEntry]], frozen=True):
-    """Return up to LEDGER_PAGE_SIZE entries with a draw identity >= `start`, in that order."""
+    """Return the entries from draw id `start` on, in order: all, or LEDGER_PAGE_SIZE at least."""
 
     start: bytes
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
+from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     DatasetView,
     HistoryPage,
@@ -61,6 +62,10 @@ class CheckPositions(Request[list[Position]], frozen=True):
 class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
+    omits_definitions: Since8[bool] = False
+
+    def create_query(self, query_id: int) -> HistoryQuery:
+        return HistoryQuery(query_id, self.section, self.cursor, False, self.omits_definitions)
 
 
 class HistoryServer:
@@ -110,7 +115,7 @@ class HistoryServer:
     async def _read_history(self, request: ReadHistory) -> HistoryPage:
         if not self._replica.is_leader:
             raise NotLeader
-        query = HistoryQuery(secrets.randbits(62), request.section, request.cursor)
+        query = request.create_query(secrets.randbits(62))
         pages: asyncio.Queue[HistoryPage] = asyncio.Queue(maxsize=1)
         cancel = self._replica.wake_participant().query_history(query, pages.put_nowait)
         try:

@@ -10,6 +10,7 @@ from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
+from stickystats.runtime.records.database import SCAN_KEY_COUNT
 from stickystats.site.commit.participant import LeadershipLost
 from stickystats.site.commit.sources.store_copies import StoreKey, list_store_keys
 from stickystats.site.server import methods
@@ -31,6 +32,8 @@ from stickystats.site.state.steward.offers import Approval, list_approvals
 from stickystats.site.state.steward.policy_update import select_pooled_roster
 
 LONG_POLL_TIMEOUT_S = 1.0
+
+LEDGER_READ_TIMEOUT_S = 0.2  # Then a page ends. It outweighs a remote steward's round trip.
 
 
 class StewardServer:
@@ -100,11 +103,20 @@ class StewardServer:
         administration.check_publish(dataset, key.snapshot, key.fingerprint)
 
     async def _read_ledger(self, request: methods.ReadLedger) -> list[LedgerEntry]:
-        draws = (await self._replica.read_machine()).ledger.scan_draws(request.start)
-        return [
-            LedgerEntry(draw_id.hex(), draw.dataset, draw.snapshot, draw.cost, draw.state)
-            for draw_id, draw in islice(draws, methods.LEDGER_PAGE_SIZE)
-        ]
+        await self._replica.read_machine()
+        entries: list[LedgerEntry] = []
+        start, deadline_s = request.start, time.monotonic() + LEDGER_READ_TIMEOUT_S
+        while len(entries) < methods.LEDGER_PAGE_SIZE or time.monotonic() < deadline_s:
+            draws = list(islice(self._replica.machine.ledger.scan_draws(start), SCAN_KEY_COUNT))
+            entries += (
+                LedgerEntry(draw_id.hex(), draw.dataset, draw.snapshot, draw.cost, draw.state)
+                for draw_id, draw in draws
+            )
+            if len(draws) < SCAN_KEY_COUNT:
+                break
+            start = draws[-1][0] + b"\0"
+            await asyncio.sleep(0)
+        return entries
 
     async def _get_last_call_id(self, _: methods.GetLastCallId) -> bytes:
         return (await self._replica.read_machine()).state.last_call_id
