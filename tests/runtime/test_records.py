@@ -474,3 +474,16 @@ def test_full_bucket_of_digests_is_not_paged(database, tmp_path, monkeypatch):
     assert not read_paged_keys(tmp_path / "data")
     monkeypatch.setattr(record_reader, "find_revision", Mock(side_effect=AssertionError))
     assert database.get(keys[0]) is None
+
+
+def test_consecutive_gets_share_their_block_and_page(database, monkeypatch):
+    records = create_ascending_records(0, 4 * key_pages.PAGE_KEY_COUNT)
+    write_records(database, 1, records)
+    read_block, read_page = Mock(wraps=record_reader.read_block), Mock(wraps=key_pages.read_page)
+    monkeypatch.setattr(record_reader, "read_block", read_block)
+    monkeypatch.setattr(key_pages, "read_page", read_page)
+    assert {key: database.get(key) for key in records} == records
+    assert read_page.call_count == 4
+    assert read_block.call_count < len(records) / 10
+    write_records(database, 2, {max(records): b"overwritten"})
+    assert database.get(max(records)) == b"overwritten"

@@ -33,7 +33,7 @@ from stickystats.filesystem.presence import is_present
 from stickystats.runtime.config import ConfigError
 from stickystats.runtime.records import record_reader, record_sql, record_verification
 from stickystats.runtime.records.key_filter import KeyFilter
-from stickystats.runtime.records.key_pages import encode_pages, find_paged_revision
+from stickystats.runtime.records.key_pages import RecentPages, encode_pages, find_paged_revision
 from stickystats.runtime.records.pending_keys import (
     PREFIX_BYTES,
     KeyBatch,
@@ -98,6 +98,8 @@ class RecordDatabase:
         self._prefetch_ranges: deque[tuple[bytes, int, int]] = deque(maxlen=1)
         # By key and revision, which determine a value.
         self._prefetched_values: dict[tuple[bytes, int], bytes] = {}
+        self._recent_pages: RecentPages = {}  # These two speed up consecutive calls of `get`.
+        self._recent_blocks: dict[bytes, Block] = {}  # By record type.
         self._is_open = False
 
     def _connect(self, cached_statements: int = 16) -> sqlite3.Connection:
@@ -238,7 +240,8 @@ class RecordDatabase:
             blob.write(body)
 
     def close(self) -> None:
-        self._is_open, self._prefetched_values = False, {}
+        self._is_open = False
+        self._prefetched_values, self._recent_pages, self._recent_blocks = {}, {}, {}
         while self._connections:
             self._connections.pop().close()
 
@@ -309,8 +312,14 @@ class RecordDatabase:
         ):
             return None
         try:
-            revision = record_reader.find_revision(self._reader, pending, key)
-            return None if revision is None else self._read_value(self._reader, key, revision)[0]
+            revision = record_reader.find_revision(self._reader, pending, key, self._recent_pages)
+            if revision is None:
+                return None
+            block = self._recent_blocks.get(key[:1])
+            value, block = self._read_value(self._reader, key, revision, block)
+            if len(block.rows) > 1:  # A record with a row of its own can be large.
+                self._recent_blocks[key[:1]] = block
+            return value
         except _DATABASE_ERRORS as error:
             self._translate_error(error)
 

@@ -27,6 +27,8 @@ class KeyPage(Compact):
     revisions: list[int]
 
 
+RecentPages = dict[bytes, KeyPage]  # The last that was read, by record type.
+
 _decode_page = msgspec.msgpack.Decoder(KeyPage).decode
 
 
@@ -49,9 +51,14 @@ def read_page(connection: sqlite3.Connection, key: bytes) -> KeyPage:
     raise CorruptData("a page of keys is missing or fails its checksum")
 
 
-def find_paged_revision(connection: sqlite3.Connection, key: bytes) -> int | None:
-    """`key` is not past the end of its prefix's pages."""
-    page = read_page(connection, key)
+def find_paged_revision(
+    connection: sqlite3.Connection, key: bytes, recent_pages: RecentPages | None = None
+) -> int | None:
+    """`key` is not past the end of its prefix's pages. `recent_pages` is a cache to update."""
+    recent_pages = {} if recent_pages is None else recent_pages
+    page = recent_pages.get(key[:1])
+    if page is None or not page.lower_bound <= key <= page.keys[-1]:
+        page = recent_pages[key[:1]] = read_page(connection, key)
     index = bisect_left(page.keys, key)
     return page.revisions[index] if page.keys[index] == key else None
 

@@ -4,7 +4,12 @@ import sqlite3
 
 from stickystats.consensus.messages import Row
 from stickystats.runtime.records import record_sql
-from stickystats.runtime.records.key_pages import KeyRevisions, find_paged_revision, list_paged_keys
+from stickystats.runtime.records.key_pages import (
+    KeyRevisions,
+    RecentPages,
+    find_paged_revision,
+    list_paged_keys,
+)
 from stickystats.runtime.records.pending_keys import PREFIX_BYTES, PendingKeys
 from stickystats.runtime.records.record_blocks import Block, CorruptData, decode_row
 
@@ -17,7 +22,12 @@ def read_block(connection: sqlite3.Connection, revision: int) -> tuple[int, Bloc
     return (rows[0][0], decode_row(*rows[0])) if rows else (revision, Block([], []))
 
 
-def find_revision(connection: sqlite3.Connection, pending: PendingKeys, key: bytes) -> int | None:
+def find_revision(
+    connection: sqlite3.Connection,
+    pending: PendingKeys,
+    key: bytes,
+    recent_pages: RecentPages | None = None,
+) -> int | None:
     prefix = key[:PREFIX_BYTES]
     if key in pending.buckets.get(prefix, ()):
         return pending.buckets[prefix][key]
@@ -26,7 +36,9 @@ def find_revision(connection: sqlite3.Connection, pending: PendingKeys, key: byt
             raise CorruptData("the two key indexes differ")
         revision: int = rows[0][0]
         return revision
-    return find_paged_revision(connection, key) if pending.is_in_paged_range(key) else None
+    if pending.is_in_paged_range(key):
+        return find_paged_revision(connection, key, recent_pages)
+    return None
 
 
 def list_indexed_keys(

@@ -176,5 +176,7 @@ def test_every_released_value_is_charged_once(coordinator, seed):
     quotas = coordinator.machine.admission.ledger.quotas
     assert quotas.get_account(ADMINISTRATOR, DATASET).reserved == 0
     for site in coordinator.sites.values():
-        with compare_ledgers(DirectStewardClient(coordinator, site, None)) as comparison:
-            assert not comparison.sum_differences("coordinator", "open", "site")
+        for omits_definitions in (False, True):
+            client = DirectStewardClient(coordinator, site, None)
+            with compare_ledgers(client, omits_definitions) as comparison:
+                assert not comparison.sum_differences("coordinator", "open", "site")

@@ -76,8 +76,11 @@ def assert_draw_counts(coordinator, *expected_counts):
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
     for site, expected_count in zip(coordinator.sites.values(), expected_counts, strict=True):
         assert site.get_account() == (f"{expected_count / 1000:g}", "0")
-        with compare_ledgers(DirectStewardClient(coordinator, site, None)) as comparison:
-            assert not comparison.sum_differences("coordinator", "open", "site")
+        for omits_definitions in (False, True):
+            client = DirectStewardClient(coordinator, site, None)
+            with compare_ledgers(client, omits_definitions) as comparison:
+                assert not comparison.sum_differences("coordinator", "open", "site")
+                assert comparison.agreed_count == expected_count
 
 
 @pytest.mark.parametrize("where", [NOT_A, "arm IN ('a', 'b') AND age < 50"])

@@ -4,6 +4,7 @@ It changes no roster and adds no redirect. What the sites know of those becomes 
 
     scheduler   when the leader runs a repair, and the order of its steps
     run         the queries, log entries and report of one run
+    tasks       overlaps the steps of a run
     datasets    lineages, schemas and rosters
     networks    finds the network snapshot of a release id
     commits     reads the commits that the archive lacks, with the payer of each draw

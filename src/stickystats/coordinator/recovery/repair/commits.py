@@ -12,15 +12,17 @@ from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.recovery.repair.run import RepairRun, Task
+from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.recovery.repair.successors import Successors
+from stickystats.coordinator.recovery.repair.tasks import Future, Task, wait_for_result
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Decision
 from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
-from stickystats.query.identity import list_drawn_ids
+from stickystats.query.identity import get_statistic_id
 
 WINDOW_RELEASE_COUNT = 256
+MAX_CACHED_ID_COUNT = 100_000
 MAX_LOST_EVENTS = 1_000_000  # Per site and run. It bounds the leader's memory.
 
 
@@ -38,6 +40,17 @@ class LostRelease:
     records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
     # By site: the attempt and decision of its first signed commit. `records` has the last commit.
     first_decisions: dict[str, tuple[int, Decision]] = field(default_factory=dict)
+    _statistic_ids: dict[tuple[bytes, ...], tuple[bytes, ...]] = field(default_factory=dict)
+
+    def get_statistic_ids(self, definitions: tuple[bytes, ...]) -> tuple[bytes, ...]:
+        """Hash the definitions once, although every site reports them."""
+        if (ids := self._statistic_ids.get(definitions)) is None:
+            ids = self._statistic_ids[definitions] = tuple(map(get_statistic_id, definitions))
+        return ids
+
+    def list_draw_keys(self, site: str, record: CommitRecord) -> list[tuple[str, str, str, bytes]]:
+        drawn_ids = record.restricted_ids or self.get_statistic_ids(record.definitions)
+        return [(site, record.dataset, record.snapshot, drawn_id) for drawn_id in drawn_ids]
 
     def group_records(self) -> dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]]:
         """Return them by dataset and definitions, and then by site in roster order."""
@@ -72,6 +85,7 @@ class CommitReader:
         self._state, self._archive = run.machine.state, run.machine.archive
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
+        self._saved_ids: set[bytes] = set()  # A cache, since the sites list mostly the same ids.
         # By site, dataset, snapshot and drawn statistic id, until that charge is logged.
         self._first_releases: dict[tuple[str, str, str, bytes], LostRelease] = {}
         self.releases: dict[object, LostRelease] = {}  # Those that `read_window` has yet to return.
@@ -85,12 +99,17 @@ class CommitReader:
         self.listed_sites.update(cursors)
         votes: dict[str, dict[bytes, int]] = defaultdict(dict)  # Sequences, by site and release id.
         bare_charges, event_counts = [], dict.fromkeys(cursors, 0)
+        next_pages = self._request_pages(cursors)
         while cursors:
-            queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
-            pages = yield from self._run.query_sites(queries, recovery.CommitPage)
-            # The sites' pages have mostly the same ids, so each is looked up once.
-            ids = {event.release_id for page in pages.values() for event in page.events}
-            lost_ids = {key for key in ids if not isinstance(self._archive.get_release(key), Saved)}
+            pages = yield from wait_for_result(next_pages)
+            pages = {site: page for site, page in pages.items() if site in cursors}
+            cursors = {
+                site: page.next_sequence for site, page in pages.items() if page.next_sequence
+            }
+            next_pages = self._request_pages(cursors)
+            if cursors:
+                yield from self._run.flush_output()
+            lost_ids = self._select_lost_ids(pages.values())
             # Sites can have forgotten a reopened attempt, and the charges that it inherited.
             open_attempts = {
                 number
@@ -116,13 +135,11 @@ class CommitReader:
                         or event.attempt not in open_attempts
                     ):
                         self._add_event(site, event, votes[site])
-            cursors = {
-                site: page.next_sequence for site, page in pages.items() if page.next_sequence
-            }
             for site in [site for site in cursors if event_counts[site] >= MAX_LOST_EVENTS]:
                 del cursors[site]
                 self.truncated_sites.add(site)
                 self._run.add_problem([site], f"{site} has more lost commits than one repair reads")
+        yield from wait_for_result(next_pages)  # Only a truncated site's can be pending.
         for site, event in bare_charges:  # Last, since a commit can name their payer.
             release = self.releases[site, event.sequence] = LostRelease(b"", 2**63)
             self._indexes[site].add_commit(release, event.sequence, event.sequence)
@@ -130,17 +147,42 @@ class CommitReader:
         for rank, release in enumerate(self.releases.values(), 1):
             release.rank = rank
 
-    def read_window(self) -> Task[list[LostRelease]]:
-        """Return the next releases, with the record of each site that has committed them."""
+    def _request_pages(self, cursors: dict[str, int]) -> Future[dict[str, recovery.CommitPage]]:
+        queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
+        return Future(self._run.query_sites(queries, recovery.CommitPage))
+
+    def _select_lost_ids(self, pages: Iterable[recovery.CommitPage]) -> set[bytes]:
+        """Look the ids up in the order of the pages, which is nearly that of their records."""
+        if len(self._saved_ids) > MAX_CACHED_ID_COUNT:
+            self._saved_ids.clear()
+        lost_ids = set()
+        for key in dict.fromkeys([event.release_id for page in pages for event in page.events]):
+            if key in self._saved_ids or isinstance(self._archive.get_release(key), Saved):
+                self._saved_ids.add(key)
+            else:
+                lost_ids.add(key)
+        return lost_ids
+
+    def fetch_next_window(self) -> Task[dict[str, list[CommitRecord]]]:
+        """Return the first pages for `read_window`. This can overlap the previous one's work."""
         self._max_rank += WINDOW_RELEASE_COUNT
-        while queries := {
+        return self._fetch_records()
+
+    def _fetch_records(self) -> Task[dict[str, list[CommitRecord]]]:
+        """Return a page of each site with unread commits in the window; empty if it failed."""
+        queries = {
             site: recovery.ReadCommits(sequences)
             for site, index in self._indexes.items()
             if (sequences := index.list_sequences(self._max_rank))
-        }:
-            pages = yield from self._run.query_sites(queries, list[CommitRecord])
-            for site, query in queries.items():
-                index, records = self._indexes[site], pages.get(site, [])[: len(query.sequences)]
+        }
+        pages = yield from self._run.query_sites(queries, list[CommitRecord])
+        return {site: pages.get(site, [])[: len(item.sequences)] for site, item in queries.items()}
+
+    def read_window(self, pages: dict[str, list[CommitRecord]]) -> Task[list[LostRelease]]:
+        """Return the next releases, with the record of each site that has committed them."""
+        while pages:
+            for site, records in pages.items():
+                index = self._indexes[site]
                 del index.sequences[: 2 * len(records)]
                 for record in records:
                     self._add_record(site, index.releases.popleft(), record)
@@ -148,6 +190,7 @@ class CommitReader:
                     self._run.fail_site(site, "must be connected and serving")
                     for release in self._indexes.pop(site).releases:
                         release.unread_count -= 1
+            pages = yield from self._fetch_records()
         window = takewhile(lambda item: item[1].rank <= self._max_rank, self.releases.items())
         return [self.releases.pop(key) for key, release in list(window) if not release.unread_count]
 
@@ -158,14 +201,15 @@ class CommitReader:
         return [
             (site, key[-1], self._first_releases.get(key, release))
             for site in sites
-            for key in _list_draw_keys(site, release.records[site])
+            for key in release.list_draw_keys(site, release.records[site])
         ]
 
     def forget_payers(self, releases: list[LostRelease]) -> None:
         """Call once the charges of `releases` are logged."""
-        for site, record in (item for release in releases for item in release.records.items()):
-            for key in _list_draw_keys(site, record):
-                self._first_releases.pop(key, None)
+        for release in releases:
+            for site, record in release.records.items():
+                for key in release.list_draw_keys(site, record):
+                    self._first_releases.pop(key, None)
 
     def _add_event(self, site: str, event: AttemptEvent, votes: dict[bytes, int]) -> None:
         release_id = event.release_id
@@ -186,25 +230,21 @@ class CommitReader:
         release.unread_count -= 1
         dataset = self._state.datasets.get(record.dataset)
         is_valid = record.definitions and len(record.restricted_ids) in (0, len(record.definitions))
-        previous = release.records.get(site)
-        if previous and _list_draw_keys(site, previous) != _list_draw_keys(site, record):
+        previous, keys = release.records.get(site), release.list_draw_keys(site, record)
+        if previous and release.list_draw_keys(site, previous) != keys:
             return
         if previous and record.is_restored and not previous.is_restored:
             return  # The site had forgotten its commit, which has the values and the decision.
         if not is_valid or dataset is None or site not in dataset.account_offsets:
             return
         is_authentic = self._run.services.signer.is_decision_authentic
-        if record.decision and not is_authentic(
-            record.attempt, release.release_id, record.decision
+        if record.decision and not (
+            (record.attempt, record.decision) in release.first_decisions.values()
+            or is_authentic(record.attempt, release.release_id, record.decision)
         ):
             record = replace(record, decision=None)
         if record.decision:
             release.first_decisions.setdefault(site, (record.attempt, record.decision))
         release.records[site], release.is_verified = record, False
-        for key in _list_draw_keys(site, record):
+        for key in keys:
             self._first_releases.setdefault(key, release)
-
-
-def _list_draw_keys(site: str, record: CommitRecord) -> list[tuple[str, str, str, bytes]]:
-    drawn_ids = list_drawn_ids(record.definitions, record.restricted_ids)
-    return [(site, record.dataset, record.snapshot, drawn_id) for drawn_id in drawn_ids]

@@ -4,7 +4,8 @@ Lineages and schema versions are the operator's decisions, so a site can add the
 repair of an epoch.
 """
 
-from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
+from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun
+from stickystats.coordinator.recovery.repair.tasks import Task
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.gate import describe_roster_remedy
 from stickystats.coordinator.state.registry.schemas import get_schema_versions

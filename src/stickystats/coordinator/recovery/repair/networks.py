@@ -6,7 +6,8 @@ from typing import NamedTuple
 from stickystats.coordinator.recovery.repair.commits import LostRelease
 from stickystats.coordinator.recovery.repair.datasets import copy_roster
 from stickystats.coordinator.recovery.repair.registry import find_recordable_roster
-from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun, Task
+from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun
+from stickystats.coordinator.recovery.repair.tasks import Task
 from stickystats.coordinator.state.commands import RecordNetworks
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import UsedNetwork

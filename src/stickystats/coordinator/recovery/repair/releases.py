@@ -16,15 +16,21 @@ from stickystats.coordinator.recovery.repair.charges import create_copies, find_
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.entries import has_uncharged_draws
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
-from stickystats.coordinator.recovery.repair.run import RepairRun, Task
+from stickystats.coordinator.recovery.repair.run import RepairRun
+from stickystats.coordinator.recovery.repair.tasks import (
+    Future,
+    Task,
+    run_pipeline,
+    wait_for_result,
+)
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.protocol import repair_messages as recovery
-from stickystats.query.identity import get_statistic_id
 from stickystats.query.statistics.codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
+MAX_CONCURRENT_BATCHES = 4  # That are being sealed or assembled.
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
 REPEAT_TIMEOUT_MS = 300_000.0  # Then the site's datasets open, and the next run continues.
 BLOCKED_REPEAT_TIMEOUT_MS = 10_000.0  # If the site cannot read the dataset. No run follows.
@@ -64,24 +70,13 @@ class ReleaseCopier:
         if reader.releases:
             yield from reader.list_commits(ready_sites)
         postponed: _Groups = defaultdict(list)  # Their successors' documents come first.
+        next_pages = Future(reader.fetch_next_window())
         while reader.releases:
-            groups: _Groups = defaultdict(list)
-            window = yield from reader.read_window()
-            for lost in window:
-                firsts = (first for *_, first in reader.list_first_releases(lost, lost.records))
-                for first in dict.fromkeys(firsts):
-                    if first is not lost and not first.is_verified:
-                        yield from self._networks.find_network(first)
-                network = yield from self._networks.find_network(lost)
-                roster_id = self._check_document(lost, network)
-                is_postponed = roster_id and reader.successors.has_successor(lost.attempts)
-                for entry in create_copies(self._run, reader, lost, network):
-                    key = (roster_id, tuple(entry.snapshots))
-                    if is_postponed:
-                        postponed[key].append(_Copy(lost, entry))
-                    groups[(b"", key[1]) if is_postponed else key].append(_Copy(lost, entry))
-            yield from self._log_groups(groups)
-            reader.forget_payers(window)
+            window = yield from reader.read_window((yield from wait_for_result(next_pages)))
+            next_pages = Future(reader.fetch_next_window())
+            if reader.releases:
+                yield from self._run.flush_output()
+            yield from wait_for_result(Future(self._copy_window(window, postponed)), [next_pages])
         # The last successor of a chain has the fewest sites.
         for key, copies in sorted(postponed.items(), key=lambda item: len(item[0][1])):
             is_replaced = partial(reader.successors.is_replaced, sites=key[1])
@@ -98,6 +93,25 @@ class ReleaseCopier:
                     "its analyst needs the latter id"
                 )
 
+    def _copy_window(self, window: list[LostRelease], postponed: _Groups) -> Task[None]:
+        reader = self._reader
+        groups: _Groups = defaultdict(list)
+        for lost in window:
+            firsts = (first for *_, first in reader.list_first_releases(lost, lost.records))
+            for first in dict.fromkeys(firsts):
+                if first is not lost and not first.is_verified:
+                    yield from self._networks.find_network(first)
+            network = yield from self._networks.find_network(lost)
+            roster_id = self._check_document(lost, network)
+            is_postponed = roster_id and reader.successors.has_successor(lost.attempts)
+            for entry in create_copies(self._run, reader, lost, network):
+                key = (roster_id, tuple(entry.snapshots))
+                if is_postponed:
+                    postponed[key].append(_Copy(lost, entry))
+                groups[(b"", key[1]) if is_postponed else key].append(_Copy(lost, entry))
+        yield from self._log_groups(groups)
+        reader.forget_payers(window)
+
     def list_changed_failures(self) -> tuple[tuple[str, str], ...]:
         """Return the changes to `CoordinatorState.repair_failures`. An empty cause removes one."""
         state, sites = self._state, self._reader.listed_sites - self._run.failed_sites
@@ -111,10 +125,16 @@ class ReleaseCopier:
         for (roster_id, _), copies in groups.items():
             if roster_id:  # A repeat of a pooled margin finds the release that was admitted first.
                 copies.sort(key=lambda copy: copy.entry.origin.attempt)
-            for batch in _split_batches(copies):
-                if roster_id:
-                    yield from self._add_documents(batch)
-                yield from self._log_batch([copy.entry for copy in batch])
+            # A site repeats only a few restored releases at a time, and its timeout is per batch.
+            records = (record for copy in copies for record in copy.lost.records.values())
+            is_restored = any(record.is_restored for record in records)
+            batches = _split_batches(copies)
+            if roster_id:
+                batch_count = 1 if is_restored else MAX_CONCURRENT_BATCHES
+                yield from run_pipeline(batches, self._add_documents, self._log_batch, batch_count)
+            else:
+                for batch in batches:
+                    yield from self._log_batch(batch)
 
     def _check_document(self, lost: LostRelease, network: FoundNetwork | None) -> bytes:
         """Return the roster id if the document can be assembled. Otherwise report the cause."""
@@ -220,7 +240,7 @@ class ReleaseCopier:
             recovery.CommittedRelease(
                 copy.lost.records[site].sequence,
                 self._archive.get_network(copy.entry.network_snapshot_id).encoded,
-                tuple(map(get_statistic_id, copy.entry.definitions)),
+                copy.lost.get_statistic_ids(copy.entry.definitions),
             )
             for copy in batch
         )
@@ -270,8 +290,8 @@ class ReleaseCopier:
         ]
         return not all(map(set(entry.definitions).isdisjoint, pending))
 
-    def _log_batch(self, entries: list[CopiedRelease]) -> Task[None]:
-        machine = self._run.machine
+    def _log_batch(self, batch: list[_Copy]) -> Task[None]:
+        machine, entries = self._run.machine, [copy.entry for copy in batch]
         links = list(map(self._run.services.get_link, entries[0].snapshots))
         entries = [entry for entry in entries if not self._is_charge_pending(entry)]
         if entries := [

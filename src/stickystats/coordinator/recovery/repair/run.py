@@ -4,8 +4,9 @@ None of it is replicated. Every step is idempotent, so a new leader starts again
 """
 
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +14,7 @@ import msgspec
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.commit.links import Link
 from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.recovery.repair.tasks import Task
 from stickystats.coordinator.state.commands import Command
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import MAX_DETAIL_LENGTH, Outcome
@@ -28,7 +30,6 @@ CONNECTION_TIMEOUT_MS = 5000.0
 MAX_REPORT_LINES = 20  # Of each kind.
 
 T = TypeVar("T")
-Task = Generator[None, None, T]
 
 
 class RepairError(Exception):
@@ -51,15 +52,16 @@ class RepairRun:
     def __init__(self, services: LeaderServices, run_id: bytes, now_ms: float) -> None:
         self._run_id = run_id
         self._call_count = 0
-        self._call_id = b""
-        self._answers: dict[str, bytes] = {}  # To `_call_id`, by site.
-        self._documents: dict[int, bytes] = {}
+        # By the id of each open query: the answer of each of its sites, or `None` so far.
+        self._answers: dict[bytes, dict[str, bytes | None]] = {}
+        self._documents: dict[bytes, dict[int, bytes]] = {}  # By the id of each open assembly.
         self._problems: dict[str, Counter[str]] = {}  # Release counts, by cause and site.
         self._notices: dict[str, None] = {}
         self.services = services
         self.machine = services.machine
         self.now_ms = now_ms
         self.output: list[tuple[Peer, bytes]] = []
+        self.is_runnable = False  # The run has yielded although it waits for nothing.
         self.failed_sites: set[str] = set()  # They get no further query in this run.
         self.answered_sites: set[str] = set()
         self.queried_sites: list[str] = []  # Those for which the run waits now.
@@ -85,18 +87,23 @@ class RepairRun:
         return RepairReport(lines, tuple(self._notices))
 
     def add_answer(self, site: str, answer: messages.RecoveryAnswer) -> None:
-        if answer.query_id == self._call_id:
+        if site in (answers := self._answers.get(answer.query_id, {})):
             self.services.get_link(site).record_position(answer.position)
-            self._answers[site] = answer.body
+            answers[site] = answer.body
             self.answered_sites.add(site)
 
     def list_awaited_sites(self) -> list[str]:
-        unanswered_sites = [site for site in self.queried_sites if site not in self._answers]
-        return unanswered_sites or self.queried_sites
+        unanswered_sites = chain.from_iterable(map(_list_unanswered_sites, self._answers.values()))
+        return list(dict.fromkeys(unanswered_sites)) or self.queried_sites
 
     def add_documents(self, call_id: bytes, documents: dict[int, bytes]) -> None:
-        if call_id == self._call_id:
-            self._documents |= documents
+        if call_id in self._documents:
+            self._documents[call_id] |= documents
+
+    def flush_output(self) -> Task[None]:
+        """Let the event loop send `output` and handle its input, before a long computation."""
+        self.is_runnable = True
+        yield
 
     def wait_until(self, predicate: Callable[[], object], timeout_ms: float) -> Task[None]:
         deadline_ms = self.now_ms + timeout_ms
@@ -112,8 +119,9 @@ class RepairRun:
     def query_sites(self, queries: Mapping[str, Query], answer_type: type[T]) -> Task[dict[str, T]]:
         """Return the valid answers. Every other site is added to `failed_sites`."""
         query_id, start_ms, connected_ms = self._start_call(), self.now_ms, self.now_ms
-        sites = dict.fromkeys(site for site in queries if site not in self.failed_sites).keys()
-        while links := [self.services.get_link(s) for s in sites if s not in self._answers]:
+        bodies = dict.fromkeys(site for site in queries if site not in self.failed_sites)
+        self._answers[query_id] = bodies
+        while links := list(map(self.services.get_link, _list_unanswered_sites(bodies))):
             self.queried_sites = [link.name for link in links]
             if any(map(self._is_connected, links)):
                 connected_ms = self.now_ms
@@ -126,13 +134,14 @@ class RepairRun:
                 if link.peer is not None:
                     message = messages.RecoveryQuery(position, query_id, body)
                     self.output.append((link.peer, encode(message)))
-            yield from self.wait_until(lambda: self._answers.keys() >= sites, RESEND_TIMEOUT_MS)
+            yield from self.wait_until(lambda: None not in bodies.values(), RESEND_TIMEOUT_MS)
         answers = {}
-        for site in sites:
-            try:
-                answers[site] = msgspec.msgpack.decode(self._answers[site], type=answer_type)
-            except KeyError:
+        for site, answer in self._answers.pop(query_id).items():
+            if answer is None:
                 self.fail_site(site, "must be connected and serving")
+                continue
+            try:
+                answers[site] = msgspec.msgpack.decode(answer, type=answer_type)
             except messages.DECODE_ERRORS as error:
                 self.fail_site(site, f"sent an invalid answer: {str(error)[:200]}")
         return answers
@@ -161,10 +170,13 @@ class RepairRun:
     ) -> Task[list[bytes]]:
         """Return the stored documents. An empty one has failed."""
         self.queried_sites = []
-        self.services.start_assembly(BatchJob(self._start_call(), jobs, replies))
-        while len(self._documents) < len(jobs):
+        call_id = self._start_call()
+        self._documents[call_id] = {}
+        self.services.start_assembly(BatchJob(call_id, jobs, replies))
+        while len(self._documents[call_id]) < len(jobs):
             yield
-        return [self._documents[index] for index in range(len(jobs))]
+        documents = self._documents.pop(call_id)
+        return [documents[index] for index in range(len(jobs))]
 
     def _is_connected(self, link: Link) -> bool:
         """A late status is tolerated only of a member whose next one would not start a run.
@@ -184,6 +196,8 @@ class RepairRun:
 
     def _start_call(self) -> bytes:
         self._call_count += 1
-        self._call_id = self._run_id + self._call_count.to_bytes(8)
-        self._answers, self._documents = {}, {}
-        return self._call_id
+        return self._run_id + self._call_count.to_bytes(8)
+
+
+def _list_unanswered_sites(answers: dict[str, bytes | None]) -> list[str]:
+    return [site for site, answer in answers.items() if answer is None]

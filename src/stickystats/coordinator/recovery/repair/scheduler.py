@@ -13,9 +13,9 @@ from stickystats.coordinator.recovery.repair.run import (
     LeaderServices,
     RepairError,
     RepairRun,
-    Task,
 )
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
+from stickystats.coordinator.recovery.repair.tasks import Task
 from stickystats.coordinator.state.commands import FinishRepair
 from stickystats.protocol.repair_messages import RepairReport
 from stickystats.query.identity import hash_fields
@@ -95,11 +95,12 @@ class RepairScheduler:
         if (run := self.run) is None or self._task is None:
             self.deadline_ms = math.inf
             return []
-        run.now_ms, run.output, self.deadline_ms = now_ms, [], now_ms + TICK_MS
+        run.now_ms, run.output, run.is_runnable = now_ms, [], False
         try:
             next(self._task)
         except StopIteration:
             self._reset_run()
+        self.deadline_ms = now_ms if run.is_runnable else now_ms + TICK_MS
         return run.output
 
     def _reset_run(self) -> None:

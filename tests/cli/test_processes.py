@@ -1,0 +1,33 @@
+import subprocess
+import sys
+
+SCRIPT = """
+import multiprocessing
+from stickystats.cli.common.processes import run_concurrently
+
+barrier = multiprocessing.get_context("fork").Barrier(3)
+
+def print_item(item):
+    print("start", item)
+    barrier.wait(60)
+    print("end", item)
+    return 10 // item
+
+print(run_concurrently(print_item, ITEMS))
+"""
+
+
+def run_script(items):
+    command = [sys.executable, "-c", SCRIPT.replace("ITEMS", repr(items))]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def test_calls_overlap_and_their_output_does_not():
+    expected = "start 1\nend 1\nstart 2\nend 2\nstart 5\nend 5\n[10, 5, 2]\n"
+    assert run_script([1, 2, 5]).stdout == expected
+
+
+def test_exception_of_a_call_follows_the_earlier_output():
+    result = run_script([1, 0, 5])
+    assert (result.returncode, result.stdout) == (1, "start 1\nend 1\n")
+    assert "ZeroDivisionError" in result.stderr
