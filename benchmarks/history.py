@@ -29,7 +29,8 @@ from benchmarks.report import format_line, log, summarize_outcomes
 from benchmarks.session import Session
 from benchmarks.traffic import SHAPE_PERCENTAGES, Request
 from benchmarks.usage import read_memory_mb
-from stickystats.cluster.monitoring.status import get_cluster_status
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
+from stickystats.cluster.processes import remove_witnesses
 from stickystats.coordinator.api.indexing import BATCH_SIZE
 from stickystats.coordinator.server.search_index import INDEX_NAME, list_segments
 from stickystats.runtime.records.database import DATABASE_NAME
@@ -51,6 +52,7 @@ def parse_options(arguments: list[str] | None) -> argparse.Namespace:
     add("--sites", default="1")
     add("--replicas", default="3")
     add("--rows", default="20000:20000")
+    add("--round-trips-ms", nargs="+", default=["0"], help="of the sites, in rotation")
     add("--fill-shapes", nargs="+", choices=SHAPE_PERCENTAGES, default=["count"])
     add("--fill-costs", type=int, default=len(COSTS), help="releases per cohort")
     add("--workers", type=int, default=6, help="processes that compute releases, or check them")
@@ -75,6 +77,8 @@ def open_network(options: argparse.Namespace, release_count: int) -> Iterator[Se
     arguments = ["--directory", str(options.directory / str(release_count))]
     for name in ("sites", "replicas", "rows", "workers"):
         arguments += [f"--{name}", str(getattr(options, name))]
+    if options.round_trips_ms != ["0"]:
+        arguments += ["--round-trips-ms", *options.round_trips_ms]
     with ExitStack() as cleanup:
         yield network.open_session(network.parse_options(arguments), cleanup)
 
@@ -225,6 +229,34 @@ def _run_catch_up(session: Session, options: argparse.Namespace, role: str) -> N
     )
 
 
+def measure_repair(session: Session, options: argparse.Namespace) -> None:
+    """Roll the coordinator back over a load, and time its repair and a reconcile of every site."""
+    deployment = session.deployment
+    directory = deployment.cluster_directory / "coordinator"
+    paths = [node.config.data_directory for node in list_nodes(directory)]
+    deployment.run_command("cluster", "down", directory)
+    for path in paths:
+        shutil.copytree(path, path.with_suffix(".old"))
+    deployment.run_command("cluster", "up", directory)
+    load = session.run_poisson_load("lost", options.rate, options.seconds)
+    deployment.run_command("cluster", "down", directory)
+    for path in paths:
+        shutil.rmtree(path)
+        path.with_suffix(".old").rename(path)
+    remove_witnesses(directory)
+    deployment.run_command("cluster", "up", directory)
+    start_s = time.monotonic()
+    session.run_load("first_after_repair", session.generate_requests(1), [0.0])
+    repair_end_s = time.monotonic()
+    deployment.run_cluster_command("reconcile")
+    session.report.add_line(
+        "repair",
+        lost_releases=len(load.requests),
+        closed_s=repair_end_s - start_s,
+        reconcile_s=time.monotonic() - repair_end_s,
+    )
+
+
 def measure_tools(session: Session, options: argparse.Namespace) -> None:
     """Time the commands that read the whole history."""
     deployment = session.deployment
@@ -249,6 +281,7 @@ PHASES = {
     "latency": measure_latency,
     "tools": measure_tools,
     "catch_up": measure_catch_up,
+    "repair": measure_repair,
 }
 
 
