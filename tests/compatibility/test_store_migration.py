@@ -192,6 +192,10 @@ def test_replica_keeps_an_old_store_until_there_is_space(stores_directory, monke
     store_sync._check_store(key, is_full_read=False, is_current=True)
     assert not store_sync.migration_statuses
     assert MIGRATED_ROWS_NAME in stores.list_files(key)
+    monkeypatch.setattr(
+        stores, "migrate", lambda key: pytest.fail("a finished migration ran again")
+    )
+    store_sync._check_store(key, is_full_read=False, is_current=True)
 
 
 def count_codes(directory):

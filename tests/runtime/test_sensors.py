@@ -2,14 +2,18 @@
 
 import asyncio
 import errno
+import os
+import socket
+import threading
 import time
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
 from stickystats.runtime import sensors as sensors_module
-from stickystats.runtime.net.connection import SegmentCounts
+from stickystats.runtime.net.connection import Connection, SegmentCounts
 from stickystats.runtime.sensors import Sensors, ThreadTimes
 from stickystats.runtime.watchdog import BUSY_METHOD, CHECK_INTERVAL_S, Watchdog
 from tests.support.network import wait_until
@@ -66,6 +70,39 @@ def test_thread_times_survive_the_limit_on_descriptors(monkeypatch):
     with closing(ThreadTimes()) as times, monkeypatch.context() as patch:
         patch.setattr(sensors_module.os, "open", fail_open)
         assert times.take_durations_s() == (0, 0)
+
+
+def test_descriptor_of_an_ended_thread_is_closed():
+    with closing(ThreadTimes()) as times:
+        is_finished = threading.Event()
+        thread = threading.Thread(target=is_finished.wait)
+        thread.start()
+        times.take_durations_s()
+        descriptor = times._files[thread].descriptor
+        is_finished.set()
+        thread.join()
+        assert min(times.take_durations_s()) >= 0
+        assert thread not in times._files
+        with pytest.raises(OSError):
+            os.fstat(descriptor)
+
+
+def test_segment_counts_never_close_the_socket_of_the_transport():
+    async def read_counts(address):
+        transport, _ = await asyncio.get_running_loop().create_connection(
+            asyncio.Protocol, *address
+        )
+        for sent_count in range(3):
+            connection = Connection(print)  # This frees the previous one.
+            connection._transport = transport
+            assert connection.read_segment_counts().sent_count >= min(sent_count, 1)
+            transport.write(b"x")
+            await asyncio.sleep(0)
+        transport.abort()
+        assert connection.read_segment_counts() is None
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        uvloop.run(read_counts(server.getsockname()))
 
 
 @pytest.mark.parametrize("is_busy", [True, False])

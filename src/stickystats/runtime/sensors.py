@@ -6,7 +6,7 @@ import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable
-from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from stickystats.runtime.net.connection import Connection, SegmentCounts
 LOAD_WINDOW_S = 0.1
 USUAL_LOAD_WINDOW_S = 2.0
 MIN_CPU_SHARE = 0.05  # The waits of a process that runs less than this say little about its load.
+AFFINITY_INTERVAL_S = 2.0
 LOSS_WINDOW_S = 1.0
 MAX_READING_SEGMENT_COUNT = 10
 MIN_SEGMENT_COUNT = 40  # What a leader's keepalives alone send in one window.
@@ -39,34 +40,45 @@ class _History(NamedTuple):
         )
 
 
+@dataclass(slots=True)
+class _ThreadFile:
+    descriptor: int
+    content: bytes = b""
+    run_ns: int = 0
+    wait_ns: int = 0
+
+
 class ThreadTimes:
     """For how long the threads of this process have run, and have waited for a core."""
 
     def __init__(self) -> None:
-        self._threads: dict[int | None, tuple[int, int, int]] = {}  # Descriptor and both times.
+        self._files: dict[threading.Thread, _ThreadFile] = {}
 
     def take_durations_s(self) -> tuple[float, float]:
         """Return both sums since the previous call; zeros if the kernel does not record them."""
-        previous_threads, self._threads = self._threads, {}
+        threads = threading.enumerate()
         run_ns = wait_ns = 0
-        for thread in threading.enumerate():
-            previous = previous_threads.pop(thread.native_id, None)
-            with suppress(OSError):  # The thread has ended, or the next call counts its times.
-                if previous is None:
+        for thread in threads:
+            try:
+                if (file := self._files.get(thread)) is None:
                     path = f"/proc/self/task/{thread.native_id}/schedstat"
-                    previous = (os.open(path, os.O_RDONLY), 0, 0)
-                self._threads[thread.native_id] = previous
-                total_run_ns, total_wait_ns, _ = map(int, os.pread(previous[0], 128, 0).split())
-                self._threads[thread.native_id] = (previous[0], total_run_ns, total_wait_ns)
-                run_ns += total_run_ns - previous[1]
-                wait_ns += total_wait_ns - previous[2]
-        for descriptor, _, _ in previous_threads.values():
-            os.close(descriptor)
+                    file = self._files[thread] = _ThreadFile(os.open(path, os.O_RDONLY))
+                content = os.pread(file.descriptor, 128, 0)
+            except OSError:  # The thread has ended, or the next call counts its times.
+                continue
+            if content != file.content:  # Most threads have slept.
+                total_run_ns, total_wait_ns, _ = map(int, content.split())
+                run_ns += total_run_ns - file.run_ns
+                wait_ns += total_wait_ns - file.wait_ns
+                file.content, file.run_ns, file.wait_ns = content, total_run_ns, total_wait_ns
+        if len(self._files) > len(threads):
+            for thread in self._files.keys() - threads:
+                os.close(self._files.pop(thread).descriptor)
         return run_ns / 1e9, wait_ns / 1e9
 
     def close(self) -> None:
-        for descriptor, _, _ in self._threads.values():
-            os.close(descriptor)
+        for file in self._files.values():
+            os.close(file.descriptor)
 
 
 class Sensors:
@@ -81,7 +93,8 @@ class Sensors:
         # By window: the means of the machine's load, and of this process's run and wait shares.
         self._means = {LOAD_WINDOW_S: [0.0] * 3, USUAL_LOAD_WINDOW_S: [0.0] * 3}
         self._histories: dict[Connection, _History] = {}
-        self._time_s = time.monotonic()
+        self._time_s = self._affinity_deadline_s = time.monotonic()
+        self._cpu_set_id = 0
 
     def close(self) -> None:
         os.close(self._load_descriptor)
@@ -100,10 +113,12 @@ class Sensors:
             # The ratio of waiting to running also reveals a CPU affinity or a quota.
             loads.append(max(means[0], means[2] / max(means[1], min_share)))
         busy_time_ms = (time.process_time() + self._wait_time_s) * 1000
-        cpu_set_id = zlib.crc32(self._boot_id + repr(os.sched_getaffinity(0)).encode())
+        if self._time_s >= self._affinity_deadline_s:
+            self._affinity_deadline_s = self._time_s + AFFINITY_INTERVAL_S
+            self._cpu_set_id = zlib.crc32(self._boot_id + repr(os.sched_getaffinity(0)).encode())
         loss_rate = self._read_loss_rate(elapsed_s)
         has_loss = any(history.lost_count > 1 for history in self._histories.values())
-        return Readings(loads[0], loads[1], busy_time_ms, loss_rate, cpu_set_id, has_loss)
+        return Readings(loads[0], loads[1], busy_time_ms, loss_rate, self._cpu_set_id, has_loss)
 
     def _read_machine_load(self) -> float:
         """Count the whole machine's runnable threads, which a follower sees as a leader does."""

@@ -79,6 +79,13 @@ class HandshakeError(ConnectionError):
     """The remote end was reached, but one end refused the other."""
 
 
+class _BorrowedSocket(socket.socket):
+    """Never closes its descriptor. The wrapper that uvloop returns creates a socket per call."""
+
+    def __del__(self) -> None:
+        self.detach()
+
+
 class Connection(FrameReceiver):
     """A framed connection. `authorize` raises `HandshakeError`, or sets the callbacks."""
 
@@ -100,6 +107,7 @@ class Connection(FrameReceiver):
         self._authorize = authorize
         self._is_dialer = dial_channel is not None
         self._transport: asyncio.WriteTransport | None = None
+        self._socket: _BorrowedSocket | None = None
         self._hello_timer: asyncio.TimerHandle | None = None
         self._output_chunks: list[bytes] = []
         self._output_bytes = 0
@@ -165,18 +173,17 @@ class Connection(FrameReceiver):
 
     def read_segment_counts(self) -> SegmentCounts | None:
         """Return `None` if the connection is closing, or if a relay process holds its socket."""
-        transport = self._transport
-        if (
-            transport
-            and not transport.is_closing()
-            and (stream := transport.get_extra_info("socket"))
-        ):
-            data = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            resent_count, sent_count, duplicate_count = _TCP_INFO.unpack(
-                data.ljust(_TCP_INFO.size, b"\0")
-            )
-            return SegmentCounts(sent_count, resent_count - duplicate_count)
-        return None
+        if self._transport is None or self._transport.is_closing():
+            return None
+        if self._socket is None:
+            if (stream := self._transport.get_extra_info("socket")) is None:
+                return None
+            self._socket = _BorrowedSocket(fileno=stream.fileno())
+        data = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        resent_count, sent_count, duplicate_count = _TCP_INFO.unpack(
+            data.ljust(_TCP_INFO.size, b"\0")
+        )
+        return SegmentCounts(sent_count, resent_count - duplicate_count)
 
     async def wait_established(self) -> None:
         await self._settled.wait()

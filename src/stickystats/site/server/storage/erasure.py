@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
@@ -19,6 +20,7 @@ from stickystats.site.server.storage.uploads import UploadReceiver
 UPLOAD_IDLE_TIMEOUT_S = 600.0
 # How long an installed store may wait for the binding of its snapshot id.
 UNBOUND_STORE_TIMEOUT_S = 3600.0
+SEARCH_INTERVAL_S = 10.0  # For uploads and stores whose timeout has ended.
 COORDINATOR_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
@@ -40,6 +42,7 @@ class StoreEraser:
         self._copies = copies
         self._peers = peers
         self._cancel_operations = cancel_operations
+        self._search_deadline_s = 0.0
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, methods.EraseRetiredStores, self._confirm_erasure)
@@ -48,7 +51,9 @@ class StoreEraser:
     async def erase_stores(self) -> None:
         try:
             await self._erase_retired_stores()
-            await self._erase_abandoned_stores()
+            if time.monotonic() >= self._search_deadline_s:
+                self._search_deadline_s = time.monotonic() + SEARCH_INTERVAL_S
+                await self._erase_abandoned_stores()
         except OSError as error:
             logger.warning("cannot erase a store", extra={"error": str(error)})
 

@@ -56,6 +56,7 @@ class StoreSync:
         self.copies = StoreCopies(replica, list(peers), self, get_monotonic_ms)
         uploads.on_install, uploads.on_erase = self.copies.record_install, self.copies.forget_store
         self.migration_statuses: dict[StoreKey, str] = {}  # Of the stores in an older format.
+        self._migrated_keys: set[StoreKey] = set()  # Their last migration left no file behind.
         self._replica = replica
         self._stores = stores
         self._uploads = uploads
@@ -198,7 +199,10 @@ class StoreSync:
         try:
             # In the current format, this only deletes what an interrupted migration left.
             with nullcontext() if manifest.needs_migration else suppress(MigrationPending):
-                self._stores.migrate(key)
+                if key in self.migration_statuses or key not in self._migrated_keys:
+                    self._migrated_keys.discard(key)
+                    self._stores.migrate(key)
+                    self._migrated_keys.add(key)
         except MigrationPending as error:
             if self.migration_statuses.get(key) != str(error):
                 details = {"snapshot": key.snapshot, "error": str(error)}
