@@ -93,6 +93,10 @@ INLINE void sort_digits(Step *step, const Context *context, size_t pass_count, u
                            is_first,
                            is_last,
                            has_indexes};
+        /* The hardware prefetches this one stream, but not the buckets' hundreds. */
+        size_t item_bytes = is_last ? sizeof(Value) : 4u << has_indexes;
+        for (size_t offset = 0; offset < length * item_bytes; offset += LINE_BYTES)
+            ((volatile char *)fields.output)[offset] = 0;
         FOR_EACH(group, stride)
             distribute_items(fields, SORT_GROUP_LENGTH * group, SORT_GROUP_LENGTH);
         distribute_items(fields, SORT_GROUP_LENGTH * stride, length % SORT_GROUP_LENGTH);
