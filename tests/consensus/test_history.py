@@ -237,16 +237,35 @@ def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restor
     return_old_disk(cluster, late_disks)
 
 
-@pytest.mark.parametrize("has_trailer", [True, False])
-def test_restarted_replica_discards_its_entries_for_a_later_override(has_trailer):
+@pytest.mark.parametrize("seed", range(3))
+def test_trusted_replicas_keep_their_entries_if_they_never_rebooted_since_the_restore(seed):
+    cluster, early_disks, _ = create_lost_history(seed, 0, 1)
+    for name in cluster.nodes:
+        cluster.crash(name)
+    original_disks, history = copy_disks(cluster), list(cluster.history)
+    witnesses = {name: node.disk.witness for name, node in cluster.nodes.items()}
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"abandoned", 5)
+    late_disks = copy_disks(cluster)
+    for name, node in cluster.nodes.items():
+        mount_disk(cluster, name, original_disks[name])
+        node.disk.witness = witnesses[name]
+    cluster.history[:] = history
+    cluster.run_for(5000)
+    for name, node in cluster.nodes.items():
+        cluster.start(name)
+        assert node.replica.is_trusted
+    commit_commands(cluster, b"new", 5)
+    return_old_disk(cluster, late_disks)
+
+
+def test_restarted_replica_discards_its_entries_once_an_override_has_committed():
     cluster = start_group()
     commit_commands(cluster, b"kept", 10)
     early_disks = copy_disks(cluster)
     commit_commands(cluster, b"lost", 5)
     cluster.crash("a")
     node = cluster.nodes["a"]
-    if not has_trailer:  # As version 0.7.0 writes it.
-        node.disk.witness = node.disk.witness[:-12]
     for name in "bc":
         mount_disk(cluster, name, early_disks[name])
     del cluster.history[10:]
@@ -257,7 +276,6 @@ def test_restarted_replica_discards_its_entries_for_a_later_override(has_trailer
     commit_commands(cluster, b"new", 5)
     cluster.start("a")
     assert node.replica.is_trusted
-    assert bool(node.raft.history.first_boot_time_us) == has_trailer
     cluster.run_for(5000)
     cluster.settle()
     assert node.replica.application.get_commands() == [command for command, _ in cluster.history]

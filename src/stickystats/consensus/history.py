@@ -8,6 +8,7 @@ import logging
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.errors import DivergedState
+from stickystats.consensus.messages import ReadRequest
 from stickystats.consensus.recovery import MIN_TERM_GAP, compute_unused_term
 
 if TYPE_CHECKING:
@@ -27,11 +28,11 @@ class Restore(NamedTuple):
 
 
 class HistoryGuard:
-    def __init__(self, raft: "Raft", first_boot_time_us: int) -> None:
+    def __init__(self, raft: "Raft") -> None:
         self._raft = raft
-        self.first_boot_time_us = first_boot_time_us  # See `Recovery`.
         self.restore: Restore | None = None  # Until an entry after the backup is committed.
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
+        self._confirmed_term = 0  # The latest in which a rejected leader has proved a commit.
 
     def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
         """Call this at boot. A stored commit index above `index` means that the restore ended."""
@@ -87,23 +88,39 @@ class HistoryGuard:
         Counterexample: as in `get_campaign_term`, after old copies of every disk were mounted. The
         group cannot tell that from a reboot, so it reuses terms.
 
-        An override's term is its Unix time. If that precedes `first_boot_time_us`, this replica has
-        joined a quorum since then, so the leader's history is the abandoned one.
+        † It does so only once the leader has committed in its term, which takes a quorum that has
+        the other history already.
+
+        Counterexample: A group is restored, and then returns to its original disks and commits x.
+        C starts with its disk of the restored group, whose clock term wins the votes of A and B.
         """
         raft = self._raft
-        has_term_gap = raft.term - self._get_commit_term() > MIN_TERM_GAP
-        if not raft.is_trusted or (has_term_gap and raft.term >= self.first_boot_time_us):
+        is_superseded = self._has_term_gap(raft.term) and raft.term == self._confirmed_term
+        if not raft.is_trusted or is_superseded:
             raise error
         logger.error("%s; not following %s, whose disk has another history", error, leader_name)
         self.rejected_terms[leader_name] = raft.term
         raft.follower = raft.leader_name = None
         raft.election.record_leader_loss()
 
+    def request_commit_proof(self, leader_name: str, term: int) -> None:
+        """Call this for an append of a rejected leader. It answers a read only after a commit."""
+        if self._has_term_gap(term) and term >= self._raft.term:
+            self._raft.outbox.append((leader_name, ReadRequest(term, self._raft.boot.nonce)))
+
+    def record_commit_proof(self, term: int) -> None:
+        """Compare the logs again at the next append of the leader of `term`."""
+        self._confirmed_term = term
+        self.rejected_terms = {name: it for name, it in self.rejected_terms.items() if it > term}
+
     def is_rejected(self, name: str) -> bool:
         """After a commit in a later term, the log of `name` can win no vote, and it is replaced."""
         if self.rejected_terms.get(name, -1) < self._get_commit_term():
             self.rejected_terms.pop(name, None)
         return name in self.rejected_terms
+
+    def _has_term_gap(self, term: int) -> bool:
+        return term - self._get_commit_term() > MIN_TERM_GAP
 
     def _get_commit_term(self) -> int:
         return self._raft.log.get_term(self._raft.commit_index)

@@ -96,7 +96,7 @@ class Raft:
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
         self.election = Election(self)
-        self.history = HistoryGuard(self, recovery.first_boot_time_us)
+        self.history = HistoryGuard(self)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
 
@@ -133,6 +133,8 @@ class Raft:
             and self.history.is_rejected(sender)
             and isinstance(message, (Append, PreVoteRequest, VoteRequest))
         ):
+            if isinstance(message, Append):
+                self.history.request_commit_proof(sender, message.term)
             return
         if message.term > self.term and not isinstance(message, PreVoteRequest):
             self.enter_term(message.term)

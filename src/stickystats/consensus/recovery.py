@@ -8,12 +8,7 @@ from stickystats.consensus.messages import Boot, Checkpoint
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.disk import Disk
 from stickystats.consensus.storage.segments import Batch, SegmentWriter, decode_batches
-from stickystats.consensus.storage.witness import (
-    WitnessRecord,
-    decode_first_boot_time_us,
-    decode_witness,
-    encode_witness,
-)
+from stickystats.consensus.storage.witness import WitnessRecord, decode_witness, encode_witness
 
 logger = logging.getLogger(__name__)
 
@@ -79,13 +74,9 @@ class Recovery:
             # The database is set aside too, so that both can be reinstated together.
             self.required_index, self._is_database_damaged = UNKNOWN_INDEX, True
             self.checkpoint = None
-        witness = decode_witness(witness_data := disk.witness.read())
+        witness = decode_witness(disk.witness.read())
         self._align_with_checkpoint()
         self.is_trusted = not self.damage and self.is_disk_current(witness)
-        # The Unix time of the latest boot that the witness did not trust, or 0 if unknown.
-        self.first_boot_time_us = unix_time_us
-        if self.is_trusted and witness_data:
-            self.first_boot_time_us = decode_first_boot_time_us(witness_data)
         if self._has_torn_tail and witness and witness.is_trusted and not self.is_trusted:
             self.damage = self.damage or "the last log record was acknowledged and is corrupt"
         if self.damage and not has_peers and not overrides_quorum:
@@ -203,4 +194,4 @@ class Recovery:
         if self._is_database_damaged:
             disk.database.set_aside()
             disk.database.open()
-        disk.witness.write(encode_witness(self.batch, self.is_trusted, self.first_boot_time_us))
+        disk.witness.write(encode_witness(self.batch, self.is_trusted))

@@ -430,6 +430,4 @@ class Replica(Generic[A]):
         disk, which the stale witness accepts. Writing it earlier makes a plain crash look like an
         old disk, and costs availability.
         """
-        self._disk.witness.write(
-            encode_witness(batch, is_trusted, self.raft.history.first_boot_time_us)
-        )
+        self._disk.witness.write(encode_witness(batch, is_trusted))
