@@ -39,7 +39,7 @@ def test_join_of_two_formats_through_an_expression_is_refused_or_matches(tmp_pat
     files = {"person.csv": "mrn\n1\n2\n", "visits.csv": "patient\n001\n002\n"}
     sql = (
         "SELECT mrn AS id, count(patient) AS x "
-        "FROM person LEFT JOIN visits ON trim(patient) = mrn GROUP BY ALL"
+        "FROM person LEFT JOIN visits ON upper(patient) = mrn GROUP BY ALL"
     )
     with suppress(LoadError):
         assert load_query(tmp_path, sql, files, inputs) == [1, 1]

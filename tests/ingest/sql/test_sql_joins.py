@@ -24,6 +24,17 @@ def create_files(zeros):
         SELECT + "person, Visits WHERE MRN = patient GROUP BY ALL",
         SELECT + "person JOIN visits ON person.site = visits.site GROUP BY ALL",
         SELECT + "person JOIN visits USING (site) GROUP BY ALL",
+        *(
+            f"{SELECT} person JOIN visits ON {expression} = mrn GROUP BY ALL"
+            for expression in [
+                *("trim(patient)", "patient::VARCHAR", "CAST(patient AS TEXT)"),
+                *("coalesce(patient, '')", "nullif(rtrim(patient), '')", "if(true, patient, NULL)"),
+                "CASE WHEN id > '' THEN patient END",
+            ]
+        ),
+        SELECT + "person WHERE mrn IN (SELECT max(site) FROM visits GROUP BY id) GROUP BY ALL",
+        SELECT + "person JOIN (SELECT first_value(site) OVER (PARTITION BY id) s FROM visits) "
+        "ON s = mrn GROUP BY ALL",
         SELECT + "person NATURAL JOIN (FROM visits) GROUP BY ALL",
         SELECT + "person WHERE mrn IN (SELECT site FROM visits) GROUP BY ALL",
         SELECT + "person WHERE EXISTS (FROM visits v WHERE v.patient = mrn) GROUP BY ALL",
@@ -59,6 +70,9 @@ def test_join_of_two_formats_is_refused(tmp_path, sql):
     ("prefix", "join"),
     [
         ("", "visits ON ltrim(patient, '0') = mrn"),
+        ("", "visits ON patient::INT::VARCHAR = mrn"),
+        ("", "visits ON patient::BIGINT = mrn::BIGINT"),
+        ("", "visits ON if(patient LIKE '0%', patient[3:], patient) = mrn"),
         ("", "(SELECT ltrim(site, '0') AS site FROM visits) USING (site)"),
         ("", "(SELECT ltrim(site, '0') FROM visits) v(patient) ON patient = mrn"),
         ("WITH v(patient) AS (SELECT ltrim(site, '0') FROM visits) ", "v ON v.patient = mrn"),

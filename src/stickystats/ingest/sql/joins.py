@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import Any, NamedTuple
 
 import duckdb
@@ -14,6 +15,14 @@ ColumnName = tuple[str, str]  # The declared names of a table and of its identif
 
 _EQUALITIES = ("COMPARE_EQUAL", "COMPARE_NOT_DISTINCT_FROM", "COMPARE_IN")
 _MODIFICATIONS = (duckdb.StatementType.UPDATE, duckdb.StatementType.ALTER)
+_TEXT_TYPES = ("varchar", "text", "string")
+_TRIMS = ("trim", "ltrim", "rtrim")  # An identifier has no outer spaces.
+# Each returns a value of its first argument, or null.
+_SELECTING_FUNCTIONS = frozenset().union(
+    ["nullif", "min", "max", "first", "last", "any_value", "arbitrary", "mode", "lag", "lead"],
+    ["arg_min", "arg_max", "argmin", "argmax", "min_by", "max_by"],
+    ["first_value", "last_value", "nth_value"],
+)
 _QUERY_START = re.compile(rb"(?i)(with|select)\b")
 _CREATED_NAME = re.compile(
     r'(?is)\b(?:view|table)\s+(?:if\s+not\s+exists\s+)?(?:\w+\.)*("[^"]+"|\w+)\s*'
@@ -39,7 +48,7 @@ _Tables = Mapping[str, _Relation]
 def find_compared_identifiers(
     connection: duckdb.DuckDBPyConnection, sql: str, inputs: Sequence[Input]
 ) -> list[tuple[ColumnName, ColumnName]]:
-    """Return the pairs in `=`, `IN`, `USING` and `NATURAL JOIN`. A computed column is in none."""
+    """Return the pairs in `=`, `IN`, `USING` and `NATURAL JOIN`. A converted column is in none."""
     input_tables = {item.view.lower(): _list_input_columns(item) for item in inputs}
     tables, tracer = dict(input_tables), _Tracer()
     for statement in connection.extract_statements(sql):
@@ -187,14 +196,37 @@ def _list_origins(node: _Node, scopes: _Scopes) -> list[_Origins]:
     """Return the origins of each field of a row `(a, b)`, or else those of `node`."""
     if node.get("function_name") != "row":
         return [_get_origins(node, scopes)]
-    fields = node.get("children") or [it["expression"] for it in node.get("arguments", ())]
-    return [_get_origins(it, scopes) for it in fields]
+    return [_get_origins(it, scopes) for it in _list_arguments(node)]
 
 
 def _get_origins(node: _Node, scopes: _Scopes) -> _Origins:
     if node["type"] == "COLUMN_REF":
         return _resolve_name(node["column_names"], scopes)
-    return tuple(node[_RESULT_KEY][0]) if node.get("subquery_type") == "SCALAR" else ()
+    if node.get("subquery_type") == "SCALAR":
+        return tuple(node[_RESULT_KEY][0])
+    operands = [it for it in _list_result_operands(node) if it and it["class"] != "CONSTANT"]
+    origins = [_get_origins(it, scopes) for it in operands]
+    # A computed branch can convert the values whose format differs.
+    return tuple(dict.fromkeys(chain(*origins))) if all(origins) else ()
+
+
+def _list_result_operands(node: _Node) -> list[_Node]:
+    """Return the operands of which `node` selects one, or none if it can change an identifier."""
+    name, arguments = node.get("function_name", "").lower(), _list_arguments(node)
+    if node["class"] == "CASE":
+        return [*(it["then_expr"] for it in node["case_checks"]), node["else_expr"]]
+    if node["class"] == "CAST":
+        type_name = node.get("cast_type", {}).get("id") or node.get("type_expr", {}).get(
+            "type_name"
+        )
+        return [node["child"]] if str(type_name).lower() in _TEXT_TYPES else []
+    if node["type"] == "OPERATOR_COALESCE" or (name in _TRIMS and len(arguments) == 1):
+        return arguments
+    return arguments[1:] if name == "if" else arguments[: name in _SELECTING_FUNCTIONS]
+
+
+def _list_arguments(node: _Node) -> list[_Node]:
+    return node.get("children") or [it["expression"] for it in node.get("arguments", ())]
 
 
 def _iterate_expressions(tree: object) -> Iterator[_Node]:
