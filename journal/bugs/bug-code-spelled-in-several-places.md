@@ -21,5 +21,5 @@ One that they do change is another set of codes, and so a new statistic; its ear
 **Left.** A column with no `system` still reads `I10.*` literally, since `E11.*` is a documented and common filter there.
 `test_real_code_keeps_its_canonical_form` listed `E11.*` as valid under a validating system, and now lists `E11.9*`.
 
-**Tests.** `tests/query/events/test_code_checks.py`, `test_validating_system_refuses_a_prefix_that_ends_in_its_point`,
+**Tests.** `tests/query/events/test_code_checks.py`, `test_prefix_that_ends_in_its_point_is_refused_unless_the_list_has_its_code`,
 `test_codes_in_a_defined_value_are_checked` and `tests/integration/test_code_names.py`.

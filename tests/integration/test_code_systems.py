@@ -86,14 +86,18 @@ def test_extension_declares_stored_codes_without_a_publish(start_site, tmp_path,
     source = write_csv(tmp_path, "id,dx,drugs\n1,E11.9,860975\n2,I10,161\n")
     publish_unvalidated_rows(network, source, monkeypatch)
     with network.create_client() as client:
-        assert count_rows(client, "dx, 'E11.*'") == 1
+        assert count_rows(client, "dx, 'E11*', 'A10BA02'") == 1
         with pytest.raises(InvalidRequest, match="need a declaration"):
             count_rows(client, "drugs, '860975'")
         path = write_csv(tmp_path, SCHEMA_TEXT.format(*SYSTEMS), "schema.toml")
         directory = network.directory / "coordinator"
         output = run_command("network", "extend-schema", directory, "--schema", path).stdout
         assert "approve schema" in output and "publish" not in output
-        assert count_rows(client, "drugs, '860975'") == count_rows(client, "dx, 'E11.*'") == 1
+        assert (
+            count_rows(client, "drugs, '860975'")
+            == count_rows(client, "dx, 'E11*', 'A10BA02'")
+            == 1
+        )
         with pytest.raises(InvalidRequest, match=r"write has_code\(dx, 'E11.9'\)"):
             count_rows(client, "dx, 'e119'")
         expected = {"type": "codes", "system": "rxnorm", "normalize": False}
@@ -109,7 +113,7 @@ def test_old_snapshot_without_points_refuses_a_filter_with_one(start_site, tmp_p
         with pytest.raises(Refused, match="mostly lack the point"):
             count_rows(client, "dx, 'E11.9'")
         assert not network.get_ledger("site-01")
-        assert count_rows(client, "dx, 'E11*'") == 300
+        assert count_rows(client, "dx, 'E11*', 'A10BA02'") == 300
         network.publish(
             "site-01", "s2", write_csv(tmp_path, text.replace("E119", "E11.9"), "2.csv")
         )

@@ -1,6 +1,5 @@
 """Arguments of has_code that would match nobody are refused, with the spelling to use."""
 
-from contextlib import suppress
 from itertools import product
 
 import pytest
@@ -95,7 +94,7 @@ def test_range_that_has_no_expansion_is_refused(pattern):
 @pytest.mark.parametrize(
     ("column", "patterns"),
     [
-        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "E11.*", "A10BA02", "A10B*", "N02A", "*"]),
+        (PLAIN, ["W19.XXXA", "W19.X*", "T36.0X*", "E11*", "A10BA02", "A10B*", "N02A", "*"]),
         (VALIDATED, ["E11.9", "E11.9*", "E1*", "*"]),
         (OMOP, ["201826", "*"]),
         (Column("x", "codes", pattern=".+"), ["insulin glargine", "insulin *", "A12-*", "8140/3"]),
@@ -160,12 +159,13 @@ def test_prefix_is_valid_exactly_if_a_valid_code_starts_with_it(pattern):
             assert (find_code_error(column, text, is_prefix=True) is None) == (text in expected)
 
 
-def test_validating_system_refuses_a_prefix_that_ends_in_its_point():
+@pytest.mark.parametrize("column", [VALIDATED, PLAIN, DOTTED])
+def test_prefix_that_ends_in_its_point_is_refused_unless_the_list_has_its_code(column):
     with pytest.raises(InvalidRequest, match=r"write has_code\(diagnoses, 'I10\*'\)"):
-        build_code_test(VALIDATED, ["I10.*"])
+        build_code_test(column, ["E11*", "I10.*"])
+    for pattern in ("I10", "I10*", "I1*"):
+        assert "I10." in parse_code_patterns(column, ["I10.*", pattern])[1]
 
 
-@pytest.mark.xfail(strict=True, reason="without a system, `I10.*` is accepted and misses I10")
-def test_undeclared_column_matches_or_refuses_a_prefix_that_ends_in_its_point():
-    with suppress(InvalidRequest):
-        assert build_code_test(PLAIN, ["I10.*"]).when_true.prefixes == ("I10",)
+def test_prefix_of_a_local_hierarchy_may_end_in_a_point():
+    assert parse_code_patterns(Column("x", "codes", pattern="[0-9.]+"), ["1.*"]) == ([], ["1."])

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from stickystats.query.canonical.predicate import format_column_name
 from stickystats.query.errors import InvalidRequest, UnmatchableCode, check_limit, quote_input
 from stickystats.query.limits import MAX_CODE_LENGTH
+from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import (
     CODE_RANGE,
     DECLARATION_ADVICE,
@@ -23,6 +24,7 @@ from stickystats.query.schema.codes import (
     normalize_code,
     normalize_plain_code,
 )
+from stickystats.query.schema.columns import matches_pattern
 from stickystats.query.schema.model import Column
 
 _MAX_SUGGESTED_PATTERNS = 20
@@ -53,16 +55,23 @@ def parse_code_patterns(
         if (validates_codes or "*" in text[:-1]) and (
             error := _find_pattern_error(column, pattern)
         ):
-            advice = _suggest_patterns(column, pattern.strip()[:MAX_CODE_LENGTH])
-            raise UnmatchableCode(
-                f"code {quote_input(pattern)} {error.kind}, so it is invalid for column "
-                f"{column.name!r}; {advice}"
-            )
+            raise _create_pattern_error(column, pattern, error)
         stem, star, _ = text.partition("*")
         if column.is_normalized_by_system:
             stem = normalize_code(column, pattern.partition("*")[0], is_prefix=bool(star))
         (prefixes if star else codes).append(stem)
+    if validates_codes and (category := _find_missed_category(column, codes, prefixes)):
+        error = CodeError("misses the code that ends before its point")  # I10 has no subdivisions.
+        raise _create_pattern_error(column, f"{category}.*", error)
     return codes, prefixes
+
+
+def _create_pattern_error(column: Column, pattern: str, error: CodeError) -> UnmatchableCode:
+    advice = _suggest_patterns(column, pattern.strip()[:MAX_CODE_LENGTH])
+    return UnmatchableCode(
+        f"code {quote_input(pattern)} {error.kind}, so it is invalid for column "
+        f"{column.name!r}; {advice}"
+    )
 
 
 def _find_pattern_error(column: Column, pattern: str) -> CodeError | None:
@@ -73,8 +82,6 @@ def _find_pattern_error(column: Column, pattern: str) -> CodeError | None:
         return None
     if stem[-1:].isspace() and not is_pattern_prefix(column, stem):  # Unlike 'insulin *'.
         return CodeError("has a space before the *")
-    if star and stem.endswith(".") and column.system and not column.normalize:
-        return CodeError("misses the code that ends before its point")  # I10 has no subdivisions.
     text = pattern.partition("*")[0].strip()
     # Normalization must not turn the notation E11.x into the code or prefix E11X.
     error = (
@@ -83,6 +90,21 @@ def _find_pattern_error(column: Column, pattern: str) -> CodeError | None:
         else find_notation_error(text, bool(star))
     )
     return error or find_code_error(column, text, is_prefix=bool(star))
+
+
+def _find_missed_category(column: Column, codes: list[str], prefixes: list[str]) -> str | None:
+    """Return a code, such as I10, that the list names only by a prefix that adds a point."""
+    if not (categories := [prefix[:-1] for prefix in prefixes if prefix.endswith(".")]):
+        return None
+    code_set, prefix_set = set(codes), set(prefixes)
+    for category in categories:
+        is_code = list_systems(column) or (
+            CODE_SYSTEMS["icd10"].normalize(category) and matches_pattern(column, category)
+        )
+        starts = (category[:length] for length in range(len(category) + 1))
+        if is_code and category not in code_set and prefix_set.isdisjoint(starts):
+            return category
+    return None
 
 
 def _suggest_patterns(column: Column, pattern: str) -> str:
