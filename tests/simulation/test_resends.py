@@ -1,6 +1,8 @@
 """A slow site gets few resends, and a lost call is resent soon nevertheless."""
 
 import itertools
+import math
+from random import Random
 
 import pytest
 
@@ -42,6 +44,31 @@ def test_resends_to_a_slow_site_are_limited_by_its_tokens(
     duration_ms = RELEASE_COUNT * INTERVAL_MS + max(time_steady_releases(world))
     resend_count = world.coordinator.get_leader().application.driver.caller.resend_count
     assert resend_count <= resends.MAX_TOKEN_COUNT + duration_ms / resends.TOKEN_INTERVAL_MS
+
+
+def get_resend_ages_ms(get_duration_ms, lost_index):
+    """Send a call every 200 ms. Return, by index, each resent call's age at its first resend."""
+    limiter, resent_ages_ms = resends.ResendLimiter(), {}
+    answer_times_ms = {index: 200 * index + get_duration_ms(index) for index in range(300)}
+    answer_times_ms[lost_index] = math.inf
+    for now_ms in range(0, 60_000, 50):
+        for index, answer_ms in list(answer_times_ms.items()):
+            sent_ms = 200 * index
+            if now_ms >= answer_ms:
+                limiter.record_answer(sent_ms, answer_times_ms.pop(index))
+                continue
+            is_overdue = now_ms >= sent_ms + 500 and index not in resent_ages_ms
+            if is_overdue and (limiter.is_lost(sent_ms, now_ms) or limiter.take_token(now_ms)):
+                resent_ages_ms[index] = now_ms - sent_ms
+    return resent_ages_ms
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_calls_that_overtake_each_other_in_a_backlog_are_not_resent(seed):
+    random = Random(seed)
+    resent_ages_ms = get_resend_ages_ms(lambda _: random.uniform(1000, 4000), lost_index=200)
+    assert resent_ages_ms.pop(200) <= resends.OVERTAKEN_DURATION_RATIO * 4000
+    assert [index for index in resent_ages_ms if index >= 50] == []
 
 
 @pytest.mark.parametrize("lost_type", [Prepare, Votes])
