@@ -1,7 +1,7 @@
 """The choice of leader under load, in virtual time."""
 
 from collections import Counter, defaultdict
-from itertools import count
+from itertools import count, cycle, islice
 from random import Random
 
 import pytest
@@ -121,6 +121,36 @@ def test_random_stalls_on_a_saturated_machine_move_nothing(seed):
             if node.paused_until_ms < cluster.now_ms:
                 node.paused_until_ms = cluster.now_ms + cluster.random.choice([5, 20, 40, 140])
         assert_not_replaced(cluster, 50)
+
+
+def run_with_load_bursts(cluster, duration_ms, peak_load):
+    """Give one running replica after another 300 ms of load, the leader last."""
+    leader = cluster.get_leader()
+    nodes = [cluster.nodes[name] for name in (*get_followers(cluster, leader), leader)]
+    for node in islice(cycle([node for node in nodes if node.replica]), duration_ms // 500):
+        node.cpu_load = peak_load
+        cluster.run_for(300)
+        node.cpu_load = 0.5
+        cluster.run_for(200)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("has_dead_follower", [False, True])
+def test_bursts_of_load_that_every_machine_has_move_nothing(has_dead_follower, seed):
+    cluster, leader = start_loaded_group(seed=seed)
+    if has_dead_follower:
+        cluster.crash(get_followers(cluster, leader)[0], closes_connections=False)
+        cluster.run_for(2000)
+    run_with_load_bursts(cluster, 20_000, peak_load=12)
+    assert len(cluster.election_reasons) == 1
+
+
+@pytest.mark.parametrize(("peak_load", "slow_load"), [(2, 8), (12, 30)])
+def test_leader_with_more_load_than_the_bursts_of_others_is_replaced(peak_load, slow_load):
+    cluster, leader = start_loaded_group()
+    run_with_load_bursts(cluster, 6000, peak_load)
+    cluster.nodes[leader].cpu_load = slow_load
+    assert_replaced_once(cluster, leader, SLOW_RESOURCES["cpu"][2])
 
 
 def test_leader_that_its_own_work_saturates_is_not_replaced():

@@ -18,6 +18,7 @@ from stickystats.consensus.leadership.predecessor import HOLD_DOWN_MS, Predecess
 from stickystats.consensus.leadership.probes import Probes, Readings
 from stickystats.consensus.leadership.scores import (
     MAX_SCORE_MS,
+    LoadTolerance,
     compute_components,
     compute_limit_ms,
     share_cpu_loads,
@@ -49,6 +50,7 @@ class Selection:
         self._last_index = raft.log.last_index
         self._term = raft.term
         self._predecessor = Predecessor(raft.settings.probe_interval_ms)
+        self._load_tolerance = LoadTolerance()
         self._evidence_ms = self._stall_ms = self._tolerance_ms = 0.0
         self._silence_timeout_ms = raft.settings.silence_timeout_ms
         self._is_candidate = False
@@ -97,7 +99,8 @@ class Selection:
     ) -> dict[str, float]:
         """Return this interval's scores, and update what depends on their means."""
         raft = self._raft
-        self._components = compute_components(reports, ages_ms, raft.leader_name)
+        tolerated_load = self._load_tolerance.compute_tolerated_load(reports, ages_ms, raft.now_ms)
+        self._components = compute_components(reports, ages_ms, raft.leader_name, tolerated_load)
         scores_ms = {name: sum(terms.values()) for name, terms in self._components.items()}
         for name, score_ms in scores_ms.items():
             mean_ms = self.scores_ms.get(name, score_ms)
