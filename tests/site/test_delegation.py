@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from operator import itemgetter
 from types import SimpleNamespace
 
@@ -139,13 +140,17 @@ def test_leader_takes_a_call_back_and_ignores_its_late_drafts(leader, follower, 
     assert len(leader.log) == entry_count
 
 
+def create_call(request_count):
+    request = SimpleNamespace(definitions=[b"{}"])
+    return SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
+
+
 def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=()):
     """Return how many of 400 calls each replica gets. Each replica runs one call at a time."""
     group = Replica()
     group.slow_names.update(slow_names)
     delegator = delegation.Delegator(group, b"nonce")
-    request = SimpleNamespace(definitions=[b"{}"])
-    call = SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
+    call = create_call(request_count)
     counts, idle_times_ms, end_times_ms = Counter(), Counter(), {}
     for index in range(400):
         now_ms, call_id = index * interval_ms, index.to_bytes(2)
@@ -203,17 +208,43 @@ def test_answered_calls_leave_no_queue_at_the_leader():
     assert leader.outbox == []
 
 
-def test_follower_skips_a_job_that_could_not_end_before_the_timeout(leader, follower):
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_follower_skips_a_job_only_once_nobody_waits_for_it(leader, follower, has_new_leader):
     jobs = []
     drafter = delegation.Drafter(follower, jobs.append)
     leader.send_calls(PREPARES[0])
     message = msgpack.decode(leader.outbox.pop()[1], type=delegation.DelegatedPrepare)
     drafter.start_call(follower.application._planner, "leader", message)
+    follower.flush(elapsed_ms=10 * delegation.TIMEOUT_MS)
     assert drafter.is_job_needed(jobs[0])
-    drafter.now_ms += 0.9 * delegation.TIMEOUT_MS
+    if has_new_leader:
+        follower.term += 1
+    else:
+        assert delegate_call(follower, Replica(), PREPARES[0]) == [Vote(0, None)]
     assert not drafter.is_job_needed(jobs[0])
     drafter.finish_job(jobs[0], "retry")
     assert deliver_drafts(leader, follower.outbox.pop()[1]) == [Vote(0, None)]
+
+
+def test_late_call_is_repeated_only_once_the_leader_would_be_faster():
+    delegator, local_ids = delegation.Delegator(Replica(), b"nonce"), []
+    for call_id in (b"a", b"b", b"c", b"d"):
+        callback = partial(lambda call_id, _: local_ids.append(call_id), call_id)
+        delegator.delegate_call(call_id, create_call(2), b"", 0, 0, callback)
+    delegator.cancel_late_delegations(now_ms := 2 * delegation.TIMEOUT_MS)
+    assert local_ids == [b"a", b"d"]
+    assert now_ms < delegator.get_deadline_ms() < now_ms + delegation.TIMEOUT_MS
+    for call_id in local_ids:
+        delegator.finish_call(call_id, now_ms)
+    delegator.cancel_late_delegations(delegator.get_deadline_ms())
+    assert local_ids[2:] == [b"b", b"c"]
+
+
+@pytest.mark.parametrize(("analysts", "queue_names"), [("aa", ["a", "a"]), ("aba", ["", "", ""])])
+def test_jobs_of_one_call_wait_in_one_queue(follower, analysts, queue_names):
+    prepares = [replace(it, analyst=name) for it, name in zip(PREPARES, analysts, strict=False)]
+    jobs = follower.application._planner.plan_call(join_calls(*prepares), 0, {})
+    assert [job.queue_name for job in jobs] == queue_names
 
 
 def test_followers_of_a_running_site_compute_exact_draws_under_load(network):

@@ -47,6 +47,7 @@ class DrawJob:
     schema: Schema  # The one that `statistics` were validated against.
     masker: Masker | None = None  # Required if `statistics` are pooled.
     is_delegated: bool = False  # It runs on a follower, for the leader.
+    is_call_shared: bool = False  # Its call has requests of several analysts.
     unpaid_statistics: tuple[Statistic, ...] = ()  # Those of `statistics` that add a charge.
     # Digests. The first one that gives the code sets their own digests expands them.
     vocabularies: tuple[str | None, ...] = (None,)
@@ -54,6 +55,11 @@ class DrawJob:
     @property
     def has_events(self) -> bool:
         return any(statistic.events for statistic in self.statistics)
+
+    @property
+    def queue_name(self) -> str:
+        """Queues take turns. A call waits for its last job, so all of its jobs share one queue."""
+        return "" if self.is_call_shared else self.entry.analyst
 
     @property
     def needs_source_check(self) -> bool:

@@ -171,7 +171,7 @@ class Participant:
             self.reporter.request_offers()
 
     def tick(self, now_ms: float) -> None:
-        self._now_ms = self._drafter.now_ms = now_ms
+        self._now_ms = now_ms
         if self._responder is not None:
             self._responder.now_ms = now_ms
 

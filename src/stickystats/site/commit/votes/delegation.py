@@ -13,7 +13,6 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from stickystats.consensus.interface import Group
 from stickystats.protocol.messages import Message, Prepare, decode_body, encode
@@ -29,6 +28,7 @@ SMOOTHING_WEIGHT = 0.2
 DECAY_TIME_MS = 5000.0  # Of an unused replica's mean duration, so that it is measured again.
 # For a lost message. The leader notices a slow or silent follower much sooner.
 TIMEOUT_MS = 2000.0
+RECHECK_INTERVAL_MS = 100.0  # After the timeout, while the leader would take even longer.
 
 
 class DelegatedPrepare(Message, frozen=True, tag=4):
@@ -42,8 +42,12 @@ class Drafts(Message, frozen=True, tag=5):
     drafts: dict[int, Draft]  # By the index of the request.
 
 
-class _Delegation(NamedTuple):
+@dataclass(slots=True)
+class _Delegation:
     follower: str
+    dataset: str
+    call_id: bytes
+    start_ms: float
     deadline_ms: float
     callback: Callable[[dict[int, Draft]], None]
 
@@ -100,13 +104,13 @@ class Delegator:
         if any(has_events(item) for request in call.requests for item in request.definitions):
             return callback({})
         follower = self._choose_follower(call, now_ms)
-        queue = self._queues_by_call_id[call_id] = self._queues[call.dataset][follower]
-        queue.start_times_ms[call_id] = now_ms
+        self._enqueue_call(call_id, self._queues[call.dataset][follower], now_ms)
         if follower is None:
             return callback({})
         self._ticket_count += 1
         ticket = self._leader_nonce + self._ticket_count.to_bytes(8)
-        self._delegations[ticket] = _Delegation(follower, now_ms + TIMEOUT_MS, callback)
+        fields = (follower, call.dataset, call_id, now_ms, now_ms + TIMEOUT_MS, callback)
+        self._delegations[ticket] = _Delegation(*fields)
         message = DelegatedPrepare(ticket, time_ms, encoded_body)
         self._group.send_to_replica(follower, encode(message))
 
@@ -120,12 +124,22 @@ class Delegator:
             delegation.callback(message.drafts)
 
     def cancel_late_delegations(self, now_ms: float) -> None:
+        """In an overload every call is late, and to repeat one would only delay it further."""
         for ticket, delegation in list(self._delegations.items()):
-            if now_ms >= delegation.deadline_ms or self._group.is_replica_slow(delegation.follower):
+            own_queue = self._queues[delegation.dataset][None]
+            if is_late := now_ms >= delegation.deadline_ms:
+                delegation.deadline_ms = now_ms + RECHECK_INTERVAL_MS
+                is_late = now_ms - delegation.start_ms >= own_queue.estimate_duration_ms(now_ms)
+            if is_late or self._group.is_replica_slow(delegation.follower):
+                self.finish_call(delegation.call_id, now_ms)
+                self._enqueue_call(delegation.call_id, own_queue, now_ms)
                 self.receive_drafts(Drafts(ticket, {}))
 
     def get_deadline_ms(self) -> float:
-        return next(iter(self._delegations.values())).deadline_ms if self._delegations else math.inf
+        return min([item.deadline_ms for item in self._delegations.values()], default=math.inf)
+
+    def _enqueue_call(self, call_id: bytes, queue: _CallQueue, now_ms: float) -> None:
+        self._queues_by_call_id[call_id], queue.start_times_ms[call_id] = queue, now_ms
 
     def _choose_follower(self, call: Prepare, now_ms: float) -> str | None:
         queues = self._queues[call.dataset]
@@ -146,7 +160,8 @@ class Delegator:
 class _DraftedCall:
     leader: str
     ticket: bytes
-    deadline_ms: float
+    term: int
+    planner: PreparePlanner
     job_count: int
     drafts: dict[int, Draft] = field(default_factory=dict)
 
@@ -158,16 +173,13 @@ class Drafter:
         self._group = group
         self._start_job = start_job
         self._jobs: dict[DrawJob, tuple[_DraftedCall, int]] = {}  # With the request's index.
-        self.now_ms = 0.0
 
     def start_call(self, planner: PreparePlanner, leader: str, message: DelegatedPrepare) -> None:
         body = decode_body(message.body)
         assert isinstance(body, Prepare)
         steps = planner.plan_call(body, message.time_ms, {})
         jobs = {index: step for index, step in enumerate(steps) if isinstance(step, DrawJob)}
-        # In an overload, every job starts just before this deadline. With the leader's own timeout,
-        # every draft would then arrive too late.
-        call = _DraftedCall(leader, message.ticket, self.now_ms + TIMEOUT_MS / 2, len(jobs))
+        call = _DraftedCall(leader, message.ticket, self._group.term, planner, len(jobs))
         for index, job in jobs.items():
             job.is_delegated = True
             self._jobs[job] = (call, index)
@@ -175,8 +187,9 @@ class Drafter:
         self._send_if_complete(call)
 
     def is_job_needed(self, job: DrawJob) -> bool:
-        """Valid on any thread. Skipping expired jobs bounds the queue of a slow follower."""
-        return self.now_ms < self._jobs[job][0].deadline_ms
+        """Valid on any thread. The leader bounds its open calls, and so the needed jobs."""
+        call, _ = self._jobs[job]
+        return call.term == self._group.term and not call.planner.has_vote(job.entry)
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None:
         call, index = self._jobs.pop(job)

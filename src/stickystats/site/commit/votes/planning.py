@@ -28,6 +28,10 @@ PrepareStep = PrepareAttempt | DrawJob | None
 Draft = tuple[PrepareAttempt, bytes]
 
 
+def _has_vote(dataset: Dataset, attempt: int) -> bool:
+    return attempt in dataset.attempts or dataset.is_closed(attempt)
+
+
 class PreparePlanner:
     def __init__(
         self, group: Group, machine: SiteMachine, sealer: ReplySealer, checks: CheckRunner
@@ -47,7 +51,7 @@ class PreparePlanner:
         for index, request in enumerate(map(self._resolve_request, call.requests)):
             if request is None:
                 steps.append(plan_obstacle("network_unknown"))
-            elif request.attempt in dataset.attempts or dataset.is_closed(request.attempt):
+            elif _has_vote(dataset, request.attempt):
                 steps.append(None)
             elif index not in drafts or not self._is_draft_valid(dataset, request, *drafts[index]):
                 steps.append(self.plan_request(dataset, call, request, time_ms))
@@ -59,7 +63,16 @@ class PreparePlanner:
                 steps.append(DrawJob(entry, fingerprint, [], [], schema))
             else:
                 steps.append(drafts[index][0])
+        jobs = [step for step in steps if isinstance(step, DrawJob)]
+        if len({job.entry.analyst for job in jobs}) > 1:
+            for job in jobs:
+                job.is_call_shared = True
         return steps
+
+    def has_vote(self, entry: PrepareAttempt) -> bool:
+        """Valid on any thread."""
+        dataset = self._machine.state.datasets.get(entry.dataset)
+        return dataset is not None and _has_vote(dataset, entry.attempt)
 
     def _resolve_request(self, request: ReleaseRequest) -> ReleaseRequest | None:
         network = self._machine.networks.resolve_network(request.network_snapshot)
