@@ -6,7 +6,7 @@ import pytest
 
 from stickystats.coordinator.recovery.repair.run import QUERY_TIMEOUT_MS
 from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
-from stickystats.protocol.messages import Commit, HistoryQuery, encode
+from stickystats.protocol.messages import Commit, HistoryQuery, NotPrepared, encode
 from stickystats.protocol.repair_messages import ReadCommits, decode_query
 from stickystats.query.schema.model import encode_schema
 from stickystats.site.commit.participant import Participant
@@ -118,7 +118,9 @@ def test_restored_attempt_in_doubt_proves_its_lost_decision():
         assert coordinator.machine.state.requests[release_id].is_decided
         roll_back_site(site, backup)
         restore_site(coordinator, site)
-        coordinator.application.set_leadership(True)  # A new leader prepares the attempt again.
+        # Its answer to the commit makes the leader prepare the attempt again.
+        attempt = coordinator.machine.state.requests[release_id].attempt
+        coordinator.answer_call(SITE, attempt, NotPrepared())
         finish_repair(coordinator)
         assert site.dataset.attempts and site.dataset.in_doubt_releases
     coordinator.boot_from_disks(disks, is_restore=True)

@@ -22,7 +22,7 @@ class Attempt:
     request: Request
     is_heavy: bool
     phase: Phase = TRANSITIONS["queued"]["activated"]
-    started_ms: float = 0.0  # When it left `batching`.
+    started_ms: float | None = None  # When it left `batching` for its prepare.
     call_id: bytes = b""  # Of its latest round.
     is_open: bool = True  # In any phase, the log can supersede it or show that it was closed.
     refusals: dict[str, Refusal] = field(default_factory=dict)  # By site.

@@ -204,7 +204,7 @@ class Driver:
         """Every site has answered."""
         body, batch, links = call_round.body, call_round.attempts, call_round.links
         if isinstance(body, messages.Commit):
-            if not batch[0].is_heavy:
+            if not batch[0].is_heavy and batch[0].started_ms is not None:
                 duration_ms = self.now_ms - batch[0].started_ms
                 self.queue.interval.record_duration(duration_ms, len(self._active) == 1)
             self._advance_batch(batch, "committed")

@@ -2,7 +2,7 @@
 
 The log holds whether a request is reserved, decided or withdrawn. The other phases are only in the
 leader's memory, because the sites' logs are the decision: a new leader starts every reserved
-attempt again as `queued`, in new batches, and gets the same write-once votes.
+attempt again as `queued`, in new batches. Votes are write-once, so it gets the same ones.
 
 `screening`, `preparing`, `committing`, `aborting` and `resolving` are one round each: one call, and
 an answer from every site that it went to. No timeout ends a round: only a site's durable no, or a
@@ -19,7 +19,7 @@ Phase = Literal[
 Event = Literal[
     "budget_reserved", "quota_reserved", "site_unchecked", "site_settling",
     "roster_changing", "dataset_closed", "window_full", "site_down", "reserved", "activated",
-    "started", "started_after_refusal", "withdrawn", "accepted", "refused", "postponed",
+    "started", "started_after_refusal", "resumed", "withdrawn", "accepted", "refused", "postponed",
     "recorded", "committed", "vote_lost", "assembled", "reply_invalid", "follower_failed",
     "aborted", "in_doubt",
 ]
@@ -50,6 +50,7 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     "batching": {
         "started": "preparing",
         "started_after_refusal": "screening",
+        "resumed": "committing",  # An earlier leader has logged its votes; see `can_resume`.
         "withdrawn": "aborting",
     },
     # A prepare to only those sites that refused the analyst's last attempt. While its cause lasts,

@@ -100,6 +100,18 @@ class AttemptQueue:
             for name in self._state.datasets
         }
 
+    def can_resume(self, request: Request) -> bool:
+        """Return whether the attempt starts at its commit, as its first leader would go on.
+
+        A repeated prepare sends every site's vote signature to every site, 16 MB at 1,000 sites.
+        It is still needed for the votes' `void_predecessors`, and after a possible rollback.
+        """
+        return request.attempt in request.votes.signatures and not (
+            request.withdrawal
+            or request.supersedes
+            or request.attempt in self._state.reopened_attempts
+        )
+
     def _continue_sweeps(self) -> None:
         """Keep one step in the log at a time, so that reads are served between the steps."""
         applied_count = self._machine.sweep_entry_count
@@ -121,7 +133,7 @@ class AttemptQueue:
                 return
             assert request is not None
             checked_links = links
-            is_heavy = scheduler.start(request, len(links)) != "light"
+            is_heavy = scheduler.start(request, len(links), self.can_resume(request)) != "light"
             attempt = self.active[request.attempt] = Attempt(request, is_heavy)
             self._batchers[attempt.is_heavy].add_attempt(attempt)
 
@@ -132,6 +144,9 @@ class AttemptQueue:
             self.interval.record_start(len(attempts), now_ms)
         batcher.record_batch(self.interval.get_interval_ms(site_count), now_ms)
         for attempt in attempts:
+            if self.can_resume(attempt.request):
+                attempt.advance_phase("resumed")
+                continue
             attempt.started_ms = now_ms
             if attempt.request.withdrawal:
                 attempt.advance_phase("withdrawn")

@@ -92,14 +92,15 @@ class Scheduler:
                 return next(iter(self._queues[key].values()))
         return None
 
-    def start(self, request: Request, site_count: int) -> Lane:
+    def start(self, request: Request, site_count: int, is_resumed: bool = False) -> Lane:
         self._start_count += 1
         _, (analyst, lane) = self._queued[request.attempt]
         self._queues.move_to_end((analyst, lane))
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
         # A repeated prepare sends every site's vote signature to every site.
-        size_bytes = site_count * sum(map(len, request.votes.signatures.values()))
+        signatures = () if is_resumed else request.votes.signatures.values()
+        size_bytes = site_count * sum(map(len, signatures))
         if lane == "light":
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
         if not request.withdrawal:
