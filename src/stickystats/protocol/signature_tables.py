@@ -8,7 +8,7 @@ reduced, and R is the canonical encoding of S * B - k * A and not of small order
 Analysts verify with libsodium alone. See journal/signatures.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache
 from hashlib import sha512
 
@@ -36,8 +36,8 @@ _key_tables: dict[bytes, bytes] = {}  # Of -A, by key, oldest first. Empty for a
 
 def verify_with_tables(items: Sequence[SignedMessage]) -> list[bool]:
     """Return the same as `verify_signatures`. Calls in one process must not overlap."""
-    new_keys = [key for _, _, key in items if key not in _key_tables]
-    _add_tables(new_keys[: len(items) // ITEMS_PER_NEW_TABLE + 1])
+    for key in list_new_keys(key for _, _, key in items)[: len(items) // ITEMS_PER_NEW_TABLE + 1]:
+        add_table(key)
     results = match_commitments(items)
     for index in [index for index, is_match in enumerate(results) if not is_match]:
         [results[index]] = verify_signatures([items[index]])
@@ -66,12 +66,16 @@ def match_commitments(items: Sequence[SignedMessage]) -> list[bool]:
     return results
 
 
-def _add_tables(keys: list[bytes]) -> None:
-    for key in keys:
-        is_valid = len(key) == PUBLIC_KEY_SIZE_BYTES and crypto_core_ed25519_is_valid_point(key)
-        _key_tables[key] = create_table(_decode_point(key, sign=-1), False) if is_valid else b""
-        if len(_key_tables) > MAX_TABLE_COUNT:
-            del _key_tables[next(iter(_key_tables))]
+def list_new_keys(keys: Iterable[bytes]) -> list[bytes]:
+    """Return those that have no table."""
+    return [key for key in keys if key not in _key_tables]
+
+
+def add_table(key: bytes) -> None:
+    is_valid = len(key) == PUBLIC_KEY_SIZE_BYTES and crypto_core_ed25519_is_valid_point(key)
+    _key_tables[key] = create_table(_decode_point(key, sign=-1), False) if is_valid else b""
+    if len(_key_tables) > MAX_TABLE_COUNT:
+        del _key_tables[next(iter(_key_tables))]
 
 
 @cache

@@ -15,7 +15,7 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, suppress
 from typing import Any, Protocol, TypeVar, cast
 
@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 _Outcome = tuple[object, Exception | None]
+_idle_steps: list[Callable[[], object]] = []  # Of this worker process.
 
 MAX_WORKER_COUNT = 16
 MIN_WORKER_COUNT = 2  # Heavy jobs occupy at most half of the workers.
@@ -187,6 +188,11 @@ class _Worker:
             self._kill_process()
 
 
+def set_idle_steps(steps: Iterable[Callable[[], object]]) -> None:
+    """Call from a job. Its worker then runs the short `steps`, last first, while no job waits."""
+    _idle_steps[:] = steps
+
+
 def _serve_jobs(sockets: Sequence[socket.socket]) -> None:
     """The main function of a worker process."""
     disable_wakeup_preemption()
@@ -208,6 +214,8 @@ def _serve_jobs(sockets: Sequence[socket.socket]) -> None:
             del frame  # So that the job can reuse its memory.
             send_message(_execute_job(job))
             del job
+            while _idle_steps and not select.select([connection], [], [], 0)[0]:
+                _idle_steps.pop()()
             if not select.select([connection], [], [], IDLE_TIMEOUT_S)[0]:
                 release_memory()
 

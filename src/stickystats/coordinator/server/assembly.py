@@ -12,8 +12,9 @@ from stickystats.protocol.batch import BatchJob, open_batch
 from stickystats.protocol.document import AssemblyJob, assemble_document
 from stickystats.protocol.parallel import MAX_THREAD_COUNT
 from stickystats.protocol.seal import SHARE_SIZE_BYTES
+from stickystats.protocol.signature_tables import add_table, list_new_keys
 from stickystats.protocol.signed_values import InvalidReply
-from stickystats.runtime.pool import WorkerError, WorkerPool
+from stickystats.runtime.pool import WorkerError, WorkerPool, set_idle_steps
 
 logger = logging.getLogger(__name__)
 
@@ -87,13 +88,16 @@ def _decode_jobs(encoded: bytes) -> list[AssemblyJob]:
 def _assemble_documents(
     get_jobs: Callable[[], list[AssemblyJob]], thread_count: int
 ) -> list[bytes]:
-    documents = []
-    for job in get_jobs():
+    documents, jobs = [], get_jobs()
+    for job in jobs:
         try:
             documents.append(assemble_document(job, thread_count))
         except InvalidReply as error:
             _log_failure(error, release=job.release_id.hex())
             documents.append(b"")
+    # Otherwise a worker's first 16 documents each take up to five times as long.
+    new_keys = list_new_keys(member.signing_key for member in jobs[0].roster.members)
+    set_idle_steps([partial(add_table, key) for key in new_keys])
     return documents
 
 
