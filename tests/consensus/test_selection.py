@@ -276,6 +276,17 @@ def test_leadership_returns_only_after_the_machine_has_been_healthy_for_a_while(
     assert cluster.run_until(lambda: cluster.get_leader() == leader, 3000)
 
 
+def test_leadership_does_not_return_to_a_machine_that_is_still_much_busier():
+    cluster, leader = start_loaded_group()
+    cluster.nodes[leader].cpu_load = 8
+    cluster.run_for(1000)
+    cluster.nodes[leader].cpu_load = 2.5
+    cluster.run_for(FAILBACK_DELAY_MS + 20_000)
+    assert len(cluster.election_reasons) == 2
+    load_ratio = cluster.nodes[cluster.get_leader()].replica.get_load_ratio(leader)
+    assert load_ratio == pytest.approx(3.5, abs=0.01)
+
+
 def test_preferred_replica_leads_after_a_restart_in_which_it_starts_last():
     cluster, leader = start_loaded_group()
     for name in cluster.nodes:

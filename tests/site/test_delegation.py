@@ -29,7 +29,7 @@ PREPARES = [create_prepare(number, [query]) for number, query in enumerate(PROBE
 class Replica(HonestSite):
     """Has a log of its own, so that a test can make the replicas' states differ."""
 
-    peer_names = ("first", "second")
+    peer_names, load_ratio = ("first", "second"), 0.5
 
     def __init__(self):
         self.outbox, self.slow_names, self.job_sizes = [], set(), []
@@ -41,6 +41,9 @@ class Replica(HonestSite):
             finish_job(job, values)
 
         self.application.finish_job = record_job
+
+    def get_load_ratio(self, name):
+        return self.load_ratio
 
     def is_replica_slow(self, name):
         return name in self.slow_names
@@ -145,10 +148,10 @@ def create_call(request_count):
     return SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
 
 
-def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=()):
+def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=(), load_ratio=0.5):
     """Return how many of 400 calls each replica gets. Each replica runs one call at a time."""
     group = Replica()
-    group.slow_names.update(slow_names)
+    group.slow_names, group.load_ratio = slow_names, load_ratio
     delegator = delegation.Delegator(group, b"nonce")
     call = create_call(request_count)
     counts, idle_times_ms, end_times_ms = Counter(), Counter(), {}
@@ -180,6 +183,10 @@ def test_calls_go_to_the_fastest_replica_before_any_queue_forms(fast_name):
     assert counts[fast_name] > 320
 
 
+def test_follower_with_more_load_than_the_leader_is_not_tried():
+    assert count_calls(lambda *_: 200, 400, load_ratio=1.2) == {"leader": 400}
+
+
 def test_overload_is_divided_in_proportion_to_speed():
     durations_ms = {"leader": 80, "first": 40, "second": 20}
     counts = count_calls(lambda name, _: durations_ms[name], 11)
@@ -192,8 +199,8 @@ def test_simultaneous_calls_are_divided_without_a_measurement():
 
 
 def test_calls_return_to_a_leader_that_has_recovered():
-    counts = count_calls(lambda name, now_ms: 90 if name == "leader" and now_ms < 4000 else 10, 100)
-    assert 330 < counts["leader"] < 390
+    counts = count_calls(lambda name, now_ms: 90 if name == "leader" and now_ms < 4000 else 10, 200)
+    assert 250 < counts["leader"] < 390
 
 
 def test_follower_that_consensus_finds_slow_gets_no_call():

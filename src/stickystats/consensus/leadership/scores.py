@@ -14,7 +14,7 @@ MARGIN_MS_PER_CPU_LOAD = 50
 MAX_SCORE_MS = 1000.0
 MS_PER_CPU_LOAD = 20  # about the CPU time of a round, which each further thread per core repeats
 PEAK_LOAD_RATIO = 1.5
-PEAK_LOAD_DECAY_TIME_MS = 5000.0
+LOAD_DECAY_TIME_MS = 5000.0
 MS_PER_LOSS_RATE = 3000  # the segments of a release times a retransmission timeout
 MAX_SYNC_MS = 50  # followers commit without a leader's sync, so its cost is bounded
 
@@ -41,28 +41,32 @@ def share_cpu_loads(reports: Mapping[str, Report]) -> dict[str, Report]:
     return shared_reports
 
 
-class LoadTolerance:
-    """The CPU load up to which no other replica's machine is clearly better.
-
-    Machines that share the work have bursts of it at different times. So a load is compared with
-    each machine's recent peak, and not only with its load at that moment.
-    """
+class LoadHistory:
+    """The recent CPU load of each replica's machine, except for silent replicas."""
 
     def __init__(self) -> None:
-        self._peak_loads: dict[str, float] = {}  # by replica
+        self.mean_loads: dict[str, float] = {}
+        self._peak_loads: dict[str, float] = {}
         self._update_ms = -math.inf
 
-    def compute_tolerated_load(
+    def record_reports(
         self, reports: Mapping[str, Report], report_ages_ms: Mapping[str, float], now_ms: float
-    ) -> float:
-        """Record one interval's loads. The last report of a silent replica does not count."""
-        decay = math.exp((self._update_ms - now_ms) / PEAK_LOAD_DECAY_TIME_MS)
-        self._update_ms = now_ms
-        self._peak_loads = {
-            name: max(report.cpu_load, decay * self._peak_loads.get(name, 0))
-            for name, report in reports.items()
-            if report_ages_ms[name] < MAX_SCORE_MS
-        }
+    ) -> None:
+        decay = math.exp((self._update_ms - now_ms) / LOAD_DECAY_TIME_MS)
+        mean_loads, peak_loads = self.mean_loads, self._peak_loads
+        self.mean_loads, self._peak_loads, self._update_ms = {}, {}, now_ms
+        for name, report in reports.items():
+            if report_ages_ms[name] < MAX_SCORE_MS:
+                load = report.usual_cpu_load
+                self.mean_loads[name] = load + decay * (mean_loads.get(name, load) - load)
+                self._peak_loads[name] = max(report.cpu_load, decay * peak_loads.get(name, 0))
+
+    def compute_tolerated_load(self, reports: Mapping[str, Report]) -> float:
+        """Return the load up to which no other replica's machine is clearly better.
+
+        Machines that share the work have bursts of it at different times. So a load is compared
+        with each machine's recent peak, and not only with its load at that moment.
+        """
         return min(
             max(RATIO * max(reports[name].usual_cpu_load, 1), PEAK_LOAD_RATIO * peak_load)
             for name, peak_load in self._peak_loads.items()

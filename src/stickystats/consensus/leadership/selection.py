@@ -18,7 +18,7 @@ from stickystats.consensus.leadership.predecessor import HOLD_DOWN_MS, Predecess
 from stickystats.consensus.leadership.probes import Probes, Readings
 from stickystats.consensus.leadership.scores import (
     MAX_SCORE_MS,
-    LoadTolerance,
+    LoadHistory,
     compute_components,
     compute_limit_ms,
     share_cpu_loads,
@@ -36,6 +36,7 @@ EVIDENCE_THRESHOLD_MS = 300
 MAX_TIMEOUT_FACTOR = 5
 SMOOTHING_WEIGHT = 1 / 3
 FAILBACK_DELAY_MS = 60_000
+MAX_FAILBACK_LOAD_RATIO = 1.5  # leadership would soon leave a machine that is this much busier
 
 
 class Selection:
@@ -50,7 +51,7 @@ class Selection:
         self._last_index = raft.log.last_index
         self._term = raft.term
         self._predecessor = Predecessor(raft.settings.probe_interval_ms)
-        self._load_tolerance = LoadTolerance()
+        self._loads = LoadHistory()
         self._evidence_ms = self._stall_ms = self._tolerance_ms = 0.0
         self._silence_timeout_ms = raft.settings.silence_timeout_ms
         self._is_candidate = False
@@ -88,6 +89,11 @@ class Selection:
         else:
             self._update_suspicion(repeats_challenge=is_due)
 
+    def get_load_ratio(self, name: str) -> float:
+        loads = self._loads.mean_loads
+        own_load = loads.get(self._raft.name, 0)
+        return (1 + loads.get(name, own_load)) / (1 + own_load)
+
     def _get_comparison_deadline_ms(self) -> float:
         """A follower compares early once it has missed a keepalive."""
         probes = self.probes
@@ -99,7 +105,8 @@ class Selection:
     ) -> dict[str, float]:
         """Return this interval's scores, and update what depends on their means."""
         raft = self._raft
-        tolerated_load = self._load_tolerance.compute_tolerated_load(reports, ages_ms, raft.now_ms)
+        self._loads.record_reports(reports, ages_ms, raft.now_ms)
+        tolerated_load = self._loads.compute_tolerated_load(reports)
         self._components = compute_components(reports, ages_ms, raft.leader_name, tolerated_load)
         scores_ms = {name: sum(terms.values()) for name, terms in self._components.items()}
         for name, score_ms in scores_ms.items():
@@ -176,12 +183,14 @@ class Selection:
     def _check_failback(self, is_candidate: bool) -> None:
         """Return to the preferred replica, or each fault leaves leaders on fewer machines."""
         raft = self._raft
+        # After a restart of the whole group, the first leader is whichever replica started first.
+        delay_ms = 0 if raft.term == self._first_leader_term else FAILBACK_DELAY_MS
+        if delay_ms and self.get_load_ratio(self._preferred_name) > MAX_FAILBACK_LOAD_RATIO:
+            self._preferred_healthy_ms = min(self._preferred_healthy_ms, delay_ms - HOLD_DOWN_MS)
         if self._preferred_name in raft.slow_names:
             self._preferred_healthy_ms = max(self._preferred_healthy_ms - HOLD_DOWN_MS, 0)
         elif is_candidate and raft.leader and raft.leader.is_follower_current(self._preferred_name):
             self._preferred_healthy_ms += self.probes.interval_ms
-        # After a restart of the whole group, the first leader is whichever replica started first.
-        delay_ms = 0 if raft.term == self._first_leader_term else FAILBACK_DELAY_MS
         if not delay_ms and self._preferred_name in self.scores_ms.keys() - raft.slow_names:
             self.probes.keep_active(ACTIVE_DURATION_MS)  # It is running, and may soon be eligible.
         if self._preferred_healthy_ms > delay_ms:

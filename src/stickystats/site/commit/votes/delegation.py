@@ -24,8 +24,8 @@ from stickystats.site.commit.votes.planning import Draft, PreparePlanner
 MAX_UNLOADED_REQUEST_COUNT = 1
 DELEGATION_COST_MS = 15.0  # A follower must save this much, since it costs two more messages.
 MIN_DURATION_MS = 15.0  # Spreads a burst of calls over replicas that have no measurement.
-SMOOTHING_WEIGHT = 0.2
-DECAY_TIME_MS = 5000.0  # Of an unused replica's mean duration, so that it is measured again.
+SMOOTHING_WEIGHT = 0.4
+DECAY_TIME_MS = 20_000.0  # Of an unused replica's mean duration, so that it is measured again.
 # For a lost message. The leader notices a slow or silent follower much sooner.
 TIMEOUT_MS = 2000.0
 RECHECK_INTERVAL_MS = 100.0  # After the timeout, while the leader would take even longer.
@@ -60,19 +60,19 @@ class _CallQueue:
     _mean_duration_ms: float = 0.0
     _measured_ms: float = -math.inf
 
-    def estimate_duration_ms(self, now_ms: float) -> float:
+    def estimate_duration_ms(self, now_ms: float, min_duration_ms: float = 0) -> float:
         """Return how long one more call would take."""
         age_ms = now_ms - next(iter(self.start_times_ms.values()), now_ms)
-        duration_ms = max(self._get_mean_duration_ms(now_ms), age_ms, MIN_DURATION_MS)
-        return (len(self.start_times_ms) + 1) * duration_ms
+        duration_ms = max(self.get_mean_duration_ms(now_ms), age_ms, min_duration_ms)
+        return (len(self.start_times_ms) + 1) * max(duration_ms, MIN_DURATION_MS)
 
     def finish_call(self, call_id: bytes, now_ms: float) -> None:
         duration_ms = min(now_ms - self.start_times_ms.pop(call_id), TIMEOUT_MS)
-        mean_ms = self._get_mean_duration_ms(now_ms)
+        mean_ms = self.get_mean_duration_ms(now_ms)
         self._mean_duration_ms = mean_ms + SMOOTHING_WEIGHT * (duration_ms - mean_ms)
         self._measured_ms = now_ms
 
-    def _get_mean_duration_ms(self, now_ms: float) -> float:
+    def get_mean_duration_ms(self, now_ms: float) -> float:
         return self._mean_duration_ms * math.exp((self._measured_ms - now_ms) / DECAY_TIME_MS)
 
 
@@ -146,11 +146,15 @@ class Delegator:
         is_idle = not any(queue.start_times_ms for queue in queues.values())
         if is_idle and len(call.requests) <= MAX_UNLOADED_REQUEST_COUNT:
             return None
-        durations_ms = {
-            name: queue.estimate_duration_ms(now_ms) + (DELEGATION_COST_MS if name else 0)
-            for name, queue in queues.items()
-            if name is None or not self._group.is_replica_slow(name)
-        }
+        # A release waits for its slowest site, so none may try a follower that is probably slower.
+        own_ms = queues[None].get_mean_duration_ms(now_ms)
+        durations_ms: dict[str | None, float] = {}
+        for name, queue in queues.items():
+            if name is None:
+                durations_ms[name] = queue.estimate_duration_ms(now_ms)
+            elif not self._group.is_replica_slow(name):
+                min_ms = own_ms * self._group.get_load_ratio(name)
+                durations_ms[name] = queue.estimate_duration_ms(now_ms, min_ms) + DELEGATION_COST_MS
         follower = min(durations_ms, key=durations_ms.__getitem__)
         queues[follower] = queues.pop(follower)  # The least recently used wins a tie.
         return follower
