@@ -14,7 +14,7 @@ import uvloop
 
 from stickystats.runtime import sensors as sensors_module
 from stickystats.runtime.net.connection import Connection, SegmentCounts
-from stickystats.runtime.sensors import Sensors, ThreadTimes
+from stickystats.runtime.sensors import Sensors, StealTime, ThreadTimes
 from stickystats.runtime.watchdog import BUSY_METHOD, CHECK_INTERVAL_S, Watchdog
 from tests.support.network import wait_until
 
@@ -61,6 +61,29 @@ def test_busy_time_includes_the_cpu_time():
         second = sensors.read_sensors()
     assert second.busy_time_ms - first.busy_time_ms >= 50
     assert second.cpu_set_id == first.cpu_set_id != 0
+
+
+@pytest.mark.parametrize(
+    ("steal_percentages", "expected_load"), [([40] * 20, 9.9), ([8] * 20, 0), ([0, 0, 30], 0)]
+)
+def test_lasting_steal_time_counts_as_load(tmp_path, monkeypatch, steal_percentages, expected_load):
+    path, steal_count, total_count = tmp_path / "stat", 5000, 5000
+
+    def write_counts():
+        path.write_text(f"cpu  7 0 7 {total_count - steal_count} 0 0 0 {steal_count} 0 0\ncpu0 1")
+
+    write_counts()
+    clock = SimpleNamespace(monotonic=lambda: total_count / 100, process_time=time.process_time)
+    monkeypatch.setattr(sensors_module, "time", clock)
+    monkeypatch.setattr(sensors_module, "StealTime", lambda: StealTime(str(path)))
+    monkeypatch.setattr(Sensors, "_read_machine_load", lambda self: 0)
+    monkeypatch.setattr(ThreadTimes, "take_durations_s", lambda self: (0, 0))
+    with closing(Sensors(list)) as sensors:
+        for percentage in steal_percentages:
+            steal_count, total_count = steal_count + percentage, total_count + 100
+            write_counts()
+            readings = sensors.read_sensors()
+    assert readings.cpu_load == pytest.approx(expected_load, abs=0.1)
 
 
 def test_thread_times_survive_the_limit_on_descriptors(monkeypatch):

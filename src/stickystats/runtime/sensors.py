@@ -17,6 +17,10 @@ LOAD_WINDOW_S = 0.1
 USUAL_LOAD_WINDOW_S = 2.0
 MIN_CPU_SHARE = 0.05  # The waits of a process that runs less than this say little about its load.
 AFFINITY_INTERVAL_S = 2.0
+STEAL_INTERVAL_S = 1.0
+STEAL_WINDOW_S = 3.0
+TOLERATED_STEAL_SHARE = 0.1
+LOAD_PER_STEAL_SHARE = 33  # 40% counts as 10 threads per core. See journal/site-balancing.md.
 LOSS_WINDOW_S = 1.0
 MAX_READING_SEGMENT_COUNT = 10
 MIN_SEGMENT_COUNT = 40  # What a leader's keepalives alone send in one window.
@@ -81,6 +85,33 @@ class ThreadTimes:
             os.close(file.descriptor)
 
 
+class StealTime:
+    """The share of the machine's time that its hypervisor withholds.
+
+    It pauses a core for tens of milliseconds, in which the kernel sees few waiting threads.
+    """
+
+    def __init__(self, path: str = "/proc/stat") -> None:
+        self._descriptor = os.open(path, os.O_RDONLY)
+        self._tick_counts = self._read_tick_counts()
+        self._share = 0.0
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def measure_load(self, elapsed_s: float) -> float:
+        """Return the equivalent threads per core. `elapsed_s` is since the previous call."""
+        previous_counts, self._tick_counts = self._tick_counts, self._read_tick_counts()
+        counts = [new - old for old, new in zip(previous_counts, self._tick_counts, strict=True)]
+        share = min(max(counts[-1] / max(sum(counts), 1), 0), 1)
+        self._share = share + math.exp(-elapsed_s / STEAL_WINDOW_S) * (self._share - share)
+        return LOAD_PER_STEAL_SHARE * max(self._share - TOLERATED_STEAL_SHARE, 0)
+
+    def _read_tick_counts(self) -> list[int]:
+        """Return the times of all cores by state, of which steal time is the last."""
+        return list(map(int, os.pread(self._descriptor, 256, 0).split()[1:9]))
+
+
 class Sensors:
     def __init__(self, get_connections: Callable[[], Iterable[Connection]]) -> None:
         """`get_connections` returns the connections to the other replicas of the group."""
@@ -89,16 +120,18 @@ class Sensors:
         self._load_descriptor = os.open("/proc/loadavg", os.O_RDONLY)
         self._boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
         self._thread_times = ThreadTimes()
-        self._wait_time_s = 0.0
+        self._steal_time = StealTime()
+        self._wait_time_s = self._steal_load = 0.0
         # By window: the means of the machine's load, and of this process's run and wait shares.
         self._means = {LOAD_WINDOW_S: [0.0] * 3, USUAL_LOAD_WINDOW_S: [0.0] * 3}
         self._histories: dict[Connection, _History] = {}
-        self._time_s = self._affinity_deadline_s = time.monotonic()
+        self._time_s = self._affinity_deadline_s = self._steal_time_s = time.monotonic()
         self._cpu_set_id = 0
 
     def close(self) -> None:
         os.close(self._load_descriptor)
         self._thread_times.close()
+        self._steal_time.close()
 
     def read_sensors(self) -> Readings:
         previous_time_s, self._time_s = self._time_s, time.monotonic()
@@ -116,6 +149,10 @@ class Sensors:
         if self._time_s >= self._affinity_deadline_s:
             self._affinity_deadline_s = self._time_s + AFFINITY_INTERVAL_S
             self._cpu_set_id = zlib.crc32(self._boot_id + repr(os.sched_getaffinity(0)).encode())
+        if (steal_age_s := self._time_s - self._steal_time_s) >= STEAL_INTERVAL_S:
+            self._steal_time_s = self._time_s
+            self._steal_load = self._steal_time.measure_load(steal_age_s)
+        loads[0] += self._steal_load
         loss_rate = self._read_loss_rate(elapsed_s)
         has_loss = any(history.lost_count > 1 for history in self._histories.values())
         return Readings(loads[0], loads[1], busy_time_ms, loss_rate, self._cpu_set_id, has_loss)
