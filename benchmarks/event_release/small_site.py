@@ -8,14 +8,15 @@ import time
 
 from stickystats.store.events import _events
 
+_DELAY_INDEX = 11  # Of `padding_time_s`, in _events.pyi.
+
 
 def replace_padding() -> None:
     run_program = _events.run_program
 
     def run_and_sleep(*arguments):
-        *program, delay_s, seed, scan_blocks = arguments
-        time.sleep(delay_s)
-        return run_program(*program, 0, seed, scan_blocks)
+        time.sleep(arguments[_DELAY_INDEX])
+        return run_program(*arguments[:_DELAY_INDEX], 0, *arguments[_DELAY_INDEX + 1 :])
 
     _events.run_program = run_and_sleep
 
