@@ -60,3 +60,21 @@ the kernels were 42% of the busy time, and the interpreter 29%.
 
 **Wrong guess:** that comparing replicas still dominates after a restart, as it did on 0.7.0. At 300 a second,
 the largest items in the profile of the leader are writing checkpoints (11%), sending (7%) and applying entries (6%).
+
+## C: 1,000 sites, before
+
+`b2e3a64a`, with 2 billion rows, 77 replicas on each of 39 machines, and 5 coordinator replicas. Each column is one run of
+25 s of light releases. No request failed, and each of the 3,185 releases was right at one site.
+
+| Offered, a second | 2 | 25 | 100 |
+|---|---|---|---|
+| A release | 1,012 / 1,360 | 1,718 / 4,028 | 7,042 / 11,898; 77 a second were served |
+| Prepare, medians: half of the sites; 90%; the last | 146; 231; 407 | 185; 252; 716 | 629; 1,138; 2,397 |
+| Commit | 124; 206; 323 | 142; 186; 360 | 513; 898; 1,550 |
+| Logging the votes; assembly | 19; 142 | 32; 141 | 259; 277 |
+| Sites' event loops, cores in all | 69 | 96 | 130 |
+| Rounds of prepares with a resend; site leaders that moved | 77%; 169 | 94%; 141 | 100%; 223 |
+
+Several machines, the coordinator leader's among them, lost 25 to 59% of their time to the hypervisor. The first bound is the
+idle cost of 3,000 replicas. The tail was the machine that had collected 75 of its 77 sites' leaders, because its two
+neighbours were slow: it answered last in 54% of the prepares at 25 a second.
