@@ -78,3 +78,18 @@ the largest items in the profile of the leader are writing checkpoints (11%), se
 Several machines, the coordinator leader's among them, lost 25 to 59% of their time to the hypervisor. The first bound is the
 idle cost of 3,000 replicas. The tail was the machine that had collected 75 of its 77 sites' leaders, because its two
 neighbours were slow: it answered last in 54% of the prepares at 25 a second.
+
+## B: halfway
+
+These 13 machines were slower, at 57 to 101 ms for the loop, and lacked AVX-512. Both versions ran on one network, restarted
+with over 50,000 releases. Each cell is one run of 25 s.
+
+| Offered, a second | 14 | 100 | 250 |
+|---|---|---|---|
+| `2b6dc6ad` | 254 / 342 | 396 / 987 | 2,567 / 3% refused |
+| `e0960368` | 329 / 579 | 466 / 910 | 873 / 1,569 |
+| Sites' CPU time per release, ms | 1,301; 1,176 | 367; 334 | 213; 200 |
+
+The gain at 250 a second is from [spreading the scans](load-balancing.md), and hardly from CPU time. The loss at 14 a second
+is one site: during the second version's runs a machine lost 52% of its time to the hypervisor, and every leader left it but
+one. That site answered last in 84% of the prepares. Its log write took 17 ms against 4 elsewhere.
