@@ -65,14 +65,20 @@ of 15 s:
 | Share of the time in a checkpoint | 0.09, 0.13 | 0.24 | 0.35, 0.34, 0.29 |
 | Written per release, KB, without the log | 33, 39 | 74 | 123, 137, 113 |
 
-Checkpoints keep up, and no backlog of records forms. A run of 5 minutes and the runs with a site's records coincided
-with a load average of 120 and fell behind, even on a new database, so their times say nothing. They wrote 3 to 4 KB
-per release at a new site, and up to 22 KB at a million.
+A second run with a million releases lasted 5 minutes, while other work raised the machine's load average from 45 to
+145. Its first interval had a p99 of 140 ms, and the next three 6.5 to 8.5. By the end the p99 was 211 ms, checkpoints
+ran all the time, and up to 32 MB of records waited, against the 64 at which a replica pauses. The bytes written per
+release showed no trend, and memory stayed between 115 and 134 MB. So the slowdown probably came from the other work,
+but no quiet run confirms that.
+
+An earlier attempt at 5 minutes, and the runs with a site's records, shared their cores with the fault tests and fell
+behind, even on a new database, so their times say nothing. They wrote 3 to 4 KB per release at a new site, and up to
+22 KB at a million.
 
 ## What stands in the way
 
 - **The first 20 s after a boot with a million releases.** The filter is incomplete and the B-trees are cold, so at 500 a
-  second the coordinator's loop falls 0.9 s behind. A stored filter would end that, but a stale one charges a draw twice,
+  second the coordinator's loop falls 0.14 to 0.9 s behind. A stored filter would end that, but a stale one charges a draw twice,
   so it must be part of the checkpoint's transaction. That was not built.
 - **The coordinator writes about 120 KB per release at that size,** or 60 MB a second. Nearly every random key dirties a
   page of each B-tree, which is written to the WAL and then to the file. Only sorted runs would avoid it
