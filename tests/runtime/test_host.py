@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import gc
 import os
 import shutil
 import sqlite3
@@ -19,10 +20,11 @@ from stickystats.consensus.settings import Settings
 from stickystats.runtime import host as host_module
 from stickystats.runtime.config import load_group_config, load_node_config
 from stickystats.runtime.host import Host
+from stickystats.runtime.memory import pause_garbage_collection
 from stickystats.runtime.net.certificates import create_authority
 from stickystats.runtime.net.rpc import GroupClient
 from stickystats.runtime.net.transport import Transport
-from stickystats.runtime.records import record_reader
+from stickystats.runtime.records import database, record_reader
 from stickystats.runtime.records.record_blocks import CorruptData
 from stickystats.runtime.reinstatement import delete_old_copies
 from tests.support.raft_cluster import HashChain
@@ -436,6 +438,25 @@ async def test_damaged_record_that_is_read_while_the_state_loads_is_repaired(gro
         group.start("c")
     group.start("c")
     assert group.hosts["c"].get_state() == "recovering"
+    await group.commit([b"after the damage"])
+
+
+@use_group
+async def test_collection_of_a_failed_cursor_does_not_interrupt_setting_files_aside(group):
+    def collect_and_set_aside(*arguments, set_aside_file=database.set_aside_file):
+        gc.collect()
+        set_aside_file(*arguments)
+
+    await group.stop("c")
+    path = group.configs["c"].data_directory / "records.sqlite"
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("UPDATE contents SET value = x'00'")
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(DamagedState):
+        patch.setattr(HashChain, "restore", lambda self, state: self.get_commands())
+        group.start("c")
+    with pytest.MonkeyPatch.context() as patch, pause_garbage_collection():
+        patch.setattr(database, "set_aside_file", collect_and_set_aside)
+        group.start("c")
     await group.commit([b"after the damage"])
 
 

@@ -11,6 +11,7 @@ each stored in two B-trees, and every read compares them. Pending keys are verif
 boot, and then read from memory; `key_filter` is built from both B-trees.
 """
 
+import gc
 import sqlite3
 import sys
 import threading
@@ -257,6 +258,9 @@ class RecordDatabase:
     def set_aside(self) -> None:
         self.mark_damaged()
         self.close()
+        # A cursor in an error's traceback keeps its connection open. Freeing it deletes the WAL.
+        if len(self._list_files()) > 1:
+            gc.collect()
         for path in self._list_files():
             set_aside_file(path, self._damaged_directory)
         self._suspect_marker_path.unlink(missing_ok=True)
