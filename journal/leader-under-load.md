@@ -71,3 +71,25 @@ is 3% of its loop.
 Two faults were found on the way. The return to the preferred replica counted 200 ms per probe, so frequent
 probes cut its 60 s to 15 s. And choosing the follower for keepalives raised an exception at a site of one
 replica, in 4 of 1,000 simulator seeds.
+
+## Bursts and steal time
+
+A run at 1,000 sites logged 1,160 suspicions for `cpu`, 420 for `loss`, 238 for other causes and 516 returns to the preferred
+replica. A run at 40 sites had the opposite fault: two machines that lost 40% of their time to the hypervisor kept their
+leaders, and answered last in 88% of the rounds.
+
+| Cause | Change |
+|---|---|
+| A burst on one machine was compared with a quiet moment on another. | 1.5 times each machine's recent peak is tolerated too. |
+| A dead replica's last report kept the tolerance low while the survivors became busier. | A report that is over 1 s late does not count. |
+| Leadership returned to a machine that it would soon leave again. | It waits while that machine's mean load, plus 1, is over 1.5 times the leader's. |
+| A paused core shows few waiting threads. | Steal time above 10%, over 3 s, counts as load: 40% as 10 threads per core. |
+
+As load, steal time moves a leader only to a clearly better machine, from about 25%, and also keeps scans and returning leaders
+away. [An earlier rule](scale.md#hand-over-from-a-machine-with-steal-time) gained nothing at 12%. A replica with steal time also
+waits longer before it suspects a silent leader, by about 0.5 s at 40%.
+
+These were tested in virtual time and with a file in place of `/proc/stat`, where the times to leave a slow or silent leader are
+unchanged. **The peaks showed no gain on 13 sites with 6, 5 and 3 cores:** 7 to 10 elections per run before, and 5 to 14 after.
+The smallest machine really had several times the others' load there. The `loss` suspicions were not explained; that network
+had no injected loss, so they are probably needless retransmissions to paused machines.

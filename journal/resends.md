@@ -42,3 +42,16 @@ runs this short.
 A loss at a site that has used up its tokens is noticed from its own durations, and not from the other
 sites'. If no later call of that kind is answered, the resend waits for the next token or for that silence,
 which is at most 10 s.
+
+## Calls that overtake each other
+
+A site's three replicas each run several calls, so in a backlog a short call overtakes long ones all the time. The latest
+duration then made them look lost: at three times the capacity, resends were 39 to 63% of the calls to 13 sites.
+
+| Change | Resends |
+|---|---|
+| Compare with the site's peak duration, which decays in 10 s, and count silence from its last answer | 16 to 28% in those runs of 6 s, which are mostly onset; from 27% to 13% in one run of 20 s |
+| No token is spent while the site's answers take over 1 s | None after the first 10 s of a synthetic backlog; not measured alone on processes |
+
+A real loss in a backlog is now noticed after 1.5 times the peak duration, and at most 10 s. The onset of an overload still
+causes resends, since nothing has been measured yet. Only a receipt from the site would prevent those.

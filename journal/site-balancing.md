@@ -30,3 +30,65 @@ each losing up to 30% of its time, and 7 leaders on the slowest. The times are o
 A duration runs from a call's arrival until its entry can be proposed. So it includes the scan's random delay, and is a part
 of what the coordinator already observes. A function of such durations reveals no more than they do (P9). Calls with events are
 neither delegated nor measured. A single request at an idle site stays with the leader, so low load costs no more messages.
+
+## A mistake: every site tried the slow follower
+
+The first version let an unused follower's mean decay to zero within seconds, so that it was measured again. At 1,000 sites,
+77 share three machines, so some site would try the slowest machine in every batch. In that run the last site's work took 600 ms,
+against a median of 62. Delegation was not isolated as the cause.
+
+A follower's duration is now at least the leader's mean, times the ratio of their machines' loads from the probes. The load
+follows a scan's CPU time without its delay, as the choice of leader always has. It is a mean over seconds of a whole machine,
+and a patient adds at most 61 µs to a typical scan. Its effect on P9 was not measured.
+
+| The model, p50 / p99 | 300 a second | 450 | 100, with a third machine of speed 0.12 and no leaders |
+|---|---|---|---|
+| The leader scans everything | Saturated | Saturated | 58 / 400 |
+| First version | 50 / 234 | 106 / 674 | 40 / 630 |
+| With the load ratio | 62 / 204 | 114 / 662 | 44 / 634 |
+| **And a decay time of 20 s instead of 5, with a weight of 0.4** (longer runs) | 60 / 214 | 108 / 564 | 42 / 308 |
+
+Not built: repeating a call elsewhere after a few times its expected duration. Without an estimate of its work, that would
+repeat most heavy calls.
+
+## Calls finished all at once
+
+Under overload, goodput came in bursts, and was zero for the first 6 s. There were two causes.
+
+- A site's scan queue gave analysts turns, but a call is answered only after its last job. Every batch has a request of the
+  busiest analyst, so no call finished until nearly all did. The jobs of a call with several analysts now share one queue.
+- A follower dropped jobs after 1 s, and the leader took calls back after 2 s, to the end of its own queue. Now it takes a late
+  call back only if it would itself be faster, and a follower skips a job only once the vote is logged or the term has changed.
+
+Five sites of 24 million rows in all, on three single cores with a busy loop each, were offered 450 releases a second for 20 s.
+Each row is one run, at a load average of 43 to 69, and includes the rows above it.
+
+| | Goodput, a second | Admitted: p50; p99, s | Resends, % of calls |
+|---|---|---|---|
+| The first version of the rule | 182 | 3.5; 19.5 | 27 |
+| [Resends](resends.md#calls-that-overtake-each-other) and [leaders](leader-under-load.md#bursts-and-steal-time) by peaks | 151 | 7.6; 23.5 | 13 |
+| One queue per shared call | 213 | 5.3; 11.1 | 11 |
+| No fixed timeouts | 230 | 4.9; 9.0 | 12 |
+
+The host's speed varied by as much as the goodput, so only p99 and the resends differ clearly.
+
+## The rule on real processes
+
+Each machine was a set of cores. The model's gain was confirmed only in part.
+
+| p50 / p99, ms | Fixed rate | Measured durations |
+|---|---|---|
+| 5 sites on three single cores, one with two busy loops and at first a leader; 100 a second; first version | 3,009 / 6,711 | 936 / 2,646 |
+| 13 sites of 143 million rows on 6, 5 and 3 quiet cores, with round trips; 200 a second; first version, with both rules by peaks | 859 / 1,768, 1,217 / 2,592, 3,817 / 4,903 | 839 / 2,703, 844 / 1,748, 883 / 1,477 |
+| Those three machines' utilization, first of the runs, % | 56, 84, 77 | 75, 82, 90 |
+| 5 sites on three single cores that were all saturated; 130 a second; final version | 625 / 1,197, 684 / 1,418, 656 / 1,596 | 645 / 1,646, 503 / 1,510, 646 / 1,360 |
+
+The 13 sites saturated near 200 a second in both versions, and a backlog with a dead machine drained at 135 to 152 a second
+before and 129 to 156 after. Delegation cost them up to 18% more CPU time per release in two of three pairs at 200 a second, and
+about 3% in the last row. Values were checked in one run of the last row only.
+
+## What remains
+
+- Only scans move. A leader's log writes and sealing still wait for its machine, and hashed ranks give one machine 7 of 13 leaders.
+- Machines idle 25 to 50% while 20 threads wait in bursts, since every replica sizes its threads for the whole machine.
+- Shedding admits at least 1,024 requests, so an overloaded network of 200 a second has a wait of 5 s.
