@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from stickystats.cluster.monitoring.metrics import format_metrics
 from stickystats.query.limits import MAX_STATISTICS
+from stickystats.query.statistics.weight import MAX_LIGHT_STATISTICS
 from stickystats.site.commit.votes import delegation
 from stickystats.site.state.commands import SetBudget, UpdatePolicy
 from tests.simulation.attempt_calls import Commit, Vote, join_calls
@@ -143,8 +144,8 @@ def test_leader_takes_a_call_back_and_ignores_its_late_drafts(leader, follower, 
     assert len(leader.log) == entry_count
 
 
-def create_call(request_count):
-    request = SimpleNamespace(definitions=[b"{}"])
+def create_call(request_count, statistic_count=1):
+    request = SimpleNamespace(definitions=[b"{}"] * statistic_count)
     return SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
 
 
@@ -247,11 +248,41 @@ def test_late_call_is_repeated_only_once_the_leader_would_be_faster():
     assert local_ids[2:] == [b"b", b"c"]
 
 
-@pytest.mark.parametrize(("analysts", "queue_names"), [("aa", ["a", "a"]), ("aba", ["", "", ""])])
-def test_jobs_of_one_call_wait_in_one_queue(follower, analysts, queue_names):
+@pytest.mark.parametrize(
+    ("statistic_count", "timeout_ms"), [(1, 2000), (MAX_LIGHT_STATISTICS + 1, 10_000)]
+)
+def test_heavy_backlog_postpones_only_a_heavy_repeat_and_for_a_bounded_time(
+    statistic_count, timeout_ms
+):
+    group, local_ids = Replica(), []
+    delegator = delegation.Delegator(group, b"nonce")
+
+    def delegate_test_call(call_id, statistic_count):
+        call = create_call(2, statistic_count)
+        delegator.delegate_call(call_id, call, b"", 0, 0, lambda _: local_ids.append(call_id))
+
+    group.slow_names = set(group.peer_names)
+    for index in range(60):
+        delegate_test_call(index.to_bytes(), MAX_LIGHT_STATISTICS + 1)
+    for call_id in (b"finished 1", b"finished 2", b"finished 3"):
+        delegate_test_call(call_id, 1)
+        delegator.finish_call(call_id, 100)  # Makes the followers faster for a light call too.
+    group.slow_names = set()
+    delegate_test_call(b"blocked", statistic_count)
+    delegator.cancel_late_delegations(timeout_ms - delegation.RECHECK_INTERVAL_MS)
+    assert b"blocked" not in local_ids
+    delegator.cancel_late_delegations(timeout_ms)
+    assert b"blocked" in local_ids
+
+
+@pytest.mark.parametrize(
+    ("analysts", "is_heavy", "queue_names"),
+    [("aa", False, ["a", "a"]), ("aba", False, ["", "", ""]), ("aba", True, ["a", "b", "a"])],
+)
+def test_only_light_jobs_of_a_call_share_a_queue(follower, analysts, is_heavy, queue_names):
     prepares = [replace(it, analyst=name) for it, name in zip(PREPARES, analysts, strict=False)]
     jobs = follower.application._planner.plan_call(join_calls(*prepares), 0, {})
-    assert [job.queue_name for job in jobs] == queue_names
+    assert [job.get_queue_name(is_heavy) for job in jobs] == queue_names
 
 
 def test_followers_of_a_running_site_compute_exact_draws_under_load(network):

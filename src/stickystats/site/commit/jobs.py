@@ -56,10 +56,12 @@ class DrawJob:
     def has_events(self) -> bool:
         return any(statistic.events for statistic in self.statistics)
 
-    @property
-    def queue_name(self) -> str:
-        """Queues take turns. A call waits for its last job, so all of its jobs share one queue."""
-        return "" if self.is_call_shared else self.entry.analyst
+    def get_queue_name(self, is_heavy: bool) -> str:
+        """A call waits for its last job, so its light jobs share one round-robin queue.
+
+        A heavy job needs a scan of its own, so it always waits in its analyst's queue.
+        """
+        return "" if self.is_call_shared and not is_heavy else self.entry.analyst
 
     @property
     def needs_source_check(self) -> bool:

@@ -134,7 +134,8 @@ class DrawWorkers:
         if job.has_events:
             self._task_group.create_task(self._submit_event_task(task))
         else:
-            self._scheduler.submit_task(task, job.queue_name, lane_index=is_heavy(job))
+            is_job_heavy = is_heavy(job)
+            self._scheduler.submit_task(task, job.get_queue_name(is_job_heavy), is_job_heavy)
 
     def close(self) -> None:
         self._scheduler.close()

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from stickystats.consensus.interface import Group
 from stickystats.protocol.messages import Message, Prepare, decode_body, encode
 from stickystats.query.statistics.codec import has_events
+from stickystats.query.statistics.weight import is_heavy_release
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.votes.planning import Draft, PreparePlanner
 
@@ -29,6 +30,7 @@ DECAY_TIME_MS = 20_000.0  # Of an unused replica's mean duration, so that it is 
 # For a lost message. The leader notices a slow or silent follower much sooner.
 TIMEOUT_MS = 2000.0
 RECHECK_INTERVAL_MS = 100.0  # After the timeout, while the leader would take even longer.
+MAX_DELEGATION_AGE_MS = 10_000.0  # The leader then repeats the call, whatever its own backlog.
 
 
 class DelegatedPrepare(Message, frozen=True, tag=4):
@@ -45,7 +47,7 @@ class Drafts(Message, frozen=True, tag=5):
 @dataclass(slots=True)
 class _Delegation:
     follower: str
-    dataset: str
+    own_queue: "_CallQueue"  # The leader's, in case it repeats the call.
     call_id: bytes
     start_ms: float
     deadline_ms: float
@@ -54,7 +56,7 @@ class _Delegation:
 
 @dataclass(slots=True)
 class _CallQueue:
-    """One replica's calls for one dataset, from their arrival until all of their jobs end."""
+    """One replica's calls for one dataset and lane, from their arrival until their jobs end."""
 
     start_times_ms: dict[bytes, float] = field(default_factory=dict)  # By call id, oldest first.
     _mean_duration_ms: float = 0.0
@@ -83,8 +85,8 @@ class Delegator:
         self._group = group
         self._leader_nonce = leader_nonce
         self._ticket_count = 0
-        # By dataset, then by follower; `None` is the leader.
-        self._queues: dict[str, dict[str | None, _CallQueue]] = defaultdict(
+        # By dataset and `is_heavy`, then by follower; `None` is the leader.
+        self._queues: dict[tuple[str, bool], dict[str | None, _CallQueue]] = defaultdict(
             lambda: {name: _CallQueue() for name in (None, *group.peer_names)}
         )
         self._queues_by_call_id: dict[bytes, _CallQueue] = {}
@@ -103,13 +105,16 @@ class Delegator:
         # A delay for events can outlast the timeout, and the leader would then scan again.
         if any(has_events(item) for request in call.requests for item in request.definitions):
             return callback({})
-        follower = self._choose_follower(call, now_ms)
-        self._enqueue_call(call_id, self._queues[call.dataset][follower], now_ms)
+        # `value_count` is unknown before validation, so a call with many values counts as light.
+        is_heavy = any(is_heavy_release(item.definitions, value_count=0) for item in call.requests)
+        queues = self._queues[call.dataset, is_heavy]
+        follower = None if self._is_unloaded(call) else self._choose_follower(queues, now_ms)
+        self._enqueue_call(call_id, queues[follower], now_ms)
         if follower is None:
             return callback({})
         self._ticket_count += 1
         ticket = self._leader_nonce + self._ticket_count.to_bytes(8)
-        fields = (follower, call.dataset, call_id, now_ms, now_ms + TIMEOUT_MS, callback)
+        fields = (follower, queues[None], call_id, now_ms, now_ms + TIMEOUT_MS, callback)
         self._delegations[ticket] = _Delegation(*fields)
         message = DelegatedPrepare(ticket, time_ms, encoded_body)
         self._group.send_to_replica(follower, encode(message))
@@ -126,10 +131,11 @@ class Delegator:
     def cancel_late_delegations(self, now_ms: float) -> None:
         """In an overload every call is late, and to repeat one would only delay it further."""
         for ticket, delegation in list(self._delegations.items()):
-            own_queue = self._queues[delegation.dataset][None]
+            own_queue = delegation.own_queue
             if is_late := now_ms >= delegation.deadline_ms:
                 delegation.deadline_ms = now_ms + RECHECK_INTERVAL_MS
-                is_late = now_ms - delegation.start_ms >= own_queue.estimate_duration_ms(now_ms)
+                max_age_ms = min(own_queue.estimate_duration_ms(now_ms), MAX_DELEGATION_AGE_MS)
+                is_late = now_ms - delegation.start_ms >= max_age_ms
             if is_late or self._group.is_replica_slow(delegation.follower):
                 self.finish_call(delegation.call_id, now_ms)
                 self._enqueue_call(delegation.call_id, own_queue, now_ms)
@@ -141,11 +147,14 @@ class Delegator:
     def _enqueue_call(self, call_id: bytes, queue: _CallQueue, now_ms: float) -> None:
         self._queues_by_call_id[call_id], queue.start_times_ms[call_id] = queue, now_ms
 
-    def _choose_follower(self, call: Prepare, now_ms: float) -> str | None:
-        queues = self._queues[call.dataset]
-        is_idle = not any(queue.start_times_ms for queue in queues.values())
-        if is_idle and len(call.requests) <= MAX_UNLOADED_REQUEST_COUNT:
-            return None
+    def _is_unloaded(self, call: Prepare) -> bool:
+        return len(call.requests) <= MAX_UNLOADED_REQUEST_COUNT and not any(
+            queue.start_times_ms
+            for is_heavy in (False, True)
+            for queue in self._queues[call.dataset, is_heavy].values()
+        )
+
+    def _choose_follower(self, queues: dict[str | None, _CallQueue], now_ms: float) -> str | None:
         # A release waits for its slowest site, so none may try a follower that is probably slower.
         own_ms = queues[None].get_mean_duration_ms(now_ms)
         durations_ms: dict[str | None, float] = {}
