@@ -90,6 +90,6 @@ with over 50,000 releases. Each cell is one run of 25 s.
 | `e0960368` | 329 / 579 | 466 / 910 | 873 / 1,569 |
 | Sites' CPU time per release, ms | 1,301; 1,176 | 367; 334 | 213; 200 |
 
-The gain at 250 a second is from [spreading the scans](load-balancing.md), and hardly from CPU time. The loss at 14 a second
+The gain at 250 a second is from [spreading the scans](site-balancing.md), and hardly from CPU time. The loss at 14 a second
 is one site: during the second version's runs a machine lost 52% of its time to the hypervisor, and every leader left it but
 one. That site answered last in 84% of the prepares. Its log write took 17 ms against 4 elsewhere.
