@@ -9,6 +9,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 
 | Entry | Subject |
 |---|---|
+| [time-at-full-size.md](time-at-full-size.md) | Where the time goes on separate machines in 0.8.0, and what stands in the way |
 | [assembly.md](assembly.md) | From sealed replies to the client: narrow replies, threads and compression |
 | [assembly-overlap.md](assembly-overlap.md) | Fewer passes over a large document, assembly during low load, and batches for workers |
 | [attempt-numbers.md](attempt-numbers.md) | Attempt numbers from an incarnation and a counter, and why `Readmit` stays |
@@ -23,6 +24,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [coordinator-cpu.md](coordinator-cpu.md) | The coordinator's CPU time per release, in 0.7.0 |
 | [coordinator-loop.md](coordinator-loop.md) | The profile of the coordinator's saturated loops, and what twice the cores give |
 | [coordinator-processes.md](coordinator-processes.md) | The coordinator's roofline, its fork server and front ends, and the changes that gained nothing |
+| [coordinator-replies.md](coordinator-replies.md) | The coordinator's cost per reply, one batch interval, resumed attempts, and relays at 40 sites |
 | [coordinator-throughput.md](coordinator-throughput.md) | Batching, lost calls, document assembly and fairness |
 | [earlier-figures.md](earlier-figures.md) | Measurements of 0.4.0 and 0.5.0 that explain decisions |
 | [history.md](history.md) | Latency, disk, memory and tools at a million saved releases |
@@ -37,10 +39,12 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [release-steps.md](release-steps.md) | A release's steps above its two round trips, in 0.7.0 |
 | [request-queue.md](request-queue.md) | A queue for a whole day, and why it was removed |
 | [resends.md](resends.md) | Resends in an overload |
+| [restart-lookups.md](restart-lookups.md) | Why a restarted network with a history was slow: lookups on the event loop |
 | [scale.md](scale.md) | 200 sites and long paths: relays, assembly on followers and TCP options |
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning, longer batches, and pausing heavy scans |
 | [separate-machines.md](separate-machines.md) | Version 0.7.0 on separate machines: the questions, the sizes and the bottlenecks |
 | [signatures.md](signatures.md) | Verifying a release's signatures |
+| [site-balancing.md](site-balancing.md) | Which replica scans a prepare, and the order of calls under overload |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-delegation.md](site-delegation.md) | What a batch and a release cost a site, and scans on its followers |
 | [site-latency.md](site-latency.md) | A site's syncs, wake-ups and CPU time per release |
@@ -81,6 +85,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
 | [recovery-check.md](recovery-check.md) | An independent check of epochs, repairs and drops |
 | [recovery-review.md](recovery-review.md) | An independent review of recovery |
+| [repair-speed.md](repair-speed.md) | Overlapping a repair's round trips, and a reconcile without definitions |
 | [repair.md](repair.md) | A repair copies facts, and runs in every epoch |
 | [rollback-limits.md](rollback-limits.md) | Which limits of a rollback are necessary |
 | [standing-approval.md](standing-approval.md) | Standing approvals and returning rosters |
@@ -112,6 +117,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [event-language.md](event-language.md) | The event language and its canonical form |
 | [event-loading.md](event-loading.md) | Loading event tables |
 | [event-padding.md](event-padding.md) | Hiding an event scan from other requests, and the delay's length |
+| [event-plans.md](event-plans.md) | Shorter delays for the costliest cohorts, and why the sort's weight stays |
 | [event-speed.md](event-speed.md) | The speed of event scans |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
 | [event-timing.md](event-timing.md) | Hiding one patient's events |
@@ -156,6 +162,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 |---|---|
 | [drift-confirmation.md](drift-confirmation.md) | Why a site's leader asks the source's machine before each vote, and how long it waits |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
+| [scan-batches.md](scan-batches.md) | Scans of batches: the prefetch window, splitting under load, and why the delay for codes stays |
 | [scan-layouts.md](scan-layouts.md) | The sort index, and the layouts that did not halve the scan |
 | [scan-prefetch.md](scan-prefetch.md) | Tuning the scan of store format 4, each change alone |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
