@@ -72,7 +72,7 @@ class Window(NamedTuple):
             best = self.outer.broadcast_values(self.inner.find_extreme(extreme, first.values))
             return builder.test_between(best, first.low or best, first.high or best)
         if first is not last and not (self.equalities or first.low or last.high):
-            return self.test_overlap(self.inner.patients)
+            return self.test_overlap()
         low, high = first.low, first.high
         if first is last and low and high and low.is_ascending and not high.is_ascending:
             # Ranking `high` would sort the outer events. The first event from `low` on decides.
@@ -86,13 +86,17 @@ class Window(NamedTuple):
             self._replace(inner=self.inner.remove_repeats()).count_events(), 1
         )
 
-    def test_overlap(self, groups: Vector) -> Vector:
+    def test_overlap(self, ranks: Vector | None = None) -> Vector:
         """As `test_existence`, with two intervals, and without the upper limit of the last one.
 
-        Among the inner events with one value of `groups`, each range of the first interval must be
-        a prefix.
+        Among a patient's inner events with one value of `ranks`, each range of the first interval
+        must be a prefix. `ranks` never decreases in the order of patient and that interval.
         """
-        builder, (first, last) = self.builder, self.intervals
+        builder, (first, last), groups = self.builder, self.intervals, self.inner.patients
+        if ranks is not None:  # Two patients can have equal ranks, but never equal sums.
+            groups = builder.add_vector(
+                "add_terms", INDEXES, ranks, groups, parameters=(1, 1, 0, False)
+            )
         ranges, ends = self._find_ranges(first), self.inner.mask_values(last.values)
         operands = [builder.gather_values(item, ranges.order) for item in (groups, ends)]
         maxima = builder.add_vector("find_group_maxima", ends.extent, *operands)
