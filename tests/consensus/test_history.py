@@ -259,13 +259,13 @@ def test_trusted_replicas_keep_their_entries_if_they_never_rebooted_since_the_re
     return_old_disk(cluster, late_disks)
 
 
-def test_restarted_replica_discards_its_entries_once_an_override_has_committed():
+def override_without_replica_a():
+    """Return a group that has committed after an override, while "a" is down with its witness."""
     cluster = start_group()
     commit_commands(cluster, b"kept", 10)
     early_disks = copy_disks(cluster)
     commit_commands(cluster, b"lost", 5)
     cluster.crash("a")
-    node = cluster.nodes["a"]
     for name in "bc":
         mount_disk(cluster, name, early_disks[name])
     del cluster.history[10:]
@@ -274,8 +274,37 @@ def test_restarted_replica_discards_its_entries_once_an_override_has_committed()
     for name in "bc":
         cluster.start(name, overrides_quorum=True)
     commit_commands(cluster, b"new", 5)
+    return cluster
+
+
+def test_restarted_replica_discards_its_entries_once_an_override_has_committed():
+    cluster = override_without_replica_a()
+    node = cluster.nodes["a"]
     cluster.start("a")
     assert node.replica.is_trusted
     cluster.run_for(5000)
     cluster.settle()
     assert node.replica.application.get_commands() == [command for command, _ in cluster.history]
+
+
+def start_replica_a_after_override_and_reboot():
+    cluster = override_without_replica_a()
+    cluster.crash("c")
+    cluster.nodes["c"].disk.lose_power()
+    cluster.run_for(5000)
+    for name in "ca":
+        cluster.start(name)
+    cluster.run_for(30_000)
+    return cluster
+
+
+def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
+    cluster = start_replica_a_after_override_and_reboot()
+    conflicts = [node.raft.history.describe_conflict() for node in cluster.nodes.values()]
+    assert "override or a restore without a, start a with an empty data directory" in conflicts[0]
+    assert conflicts[1:] == [None, None]
+    mount_disk(cluster, "a", Files())
+    cluster.start("a")
+    commit_commands(cluster, b"last", 1)
+    for node in cluster.nodes.values():
+        assert node.replica.application.get_commands()[-3:] == [b"new3", b"new4", b"last0"]

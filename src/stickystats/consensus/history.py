@@ -119,6 +119,18 @@ class HistoryGuard:
             self.rejected_terms.pop(name, None)
         return name in self.rejected_terms
 
+    def describe_conflict(self) -> str | None:
+        """Only the operator knows whether the rejected history is the current or the former one."""
+        if not (names := ", ".join(filter(self.is_rejected, sorted(self.rejected_terms)))):
+            return None
+        name = self._raft.name
+        return (
+            f"it has committed entries that are missing at {names}. If the group had a quorum "
+            f"override or a restore without {name}, start {name} with an empty data directory, and "
+            "keep the other replicas' data. Otherwise do that only for a replica whose disk is "
+            "from before a rollback or from an abandoned restore"
+        )
+
     def _has_term_gap(self, term: int) -> bool:
         return term - self._get_commit_term() > MIN_TERM_GAP
 

@@ -233,12 +233,8 @@ class Host(Generic[A]):
                 "its group's states differ and no majority agrees, so it neither answers nor "
                 "leads; start every replica, or see `cluster resync`"
             )
-        history = self._replica.raft.history
-        for name in filter(history.is_rejected, sorted(history.rejected_terms)):
-            yield (
-                f"the log of {name} lacks entries that this replica has committed; if {name} has "
-                "a disk from before a rollback, start it with an empty data directory"
-            )
+        if conflict := self._replica.raft.history.describe_conflict():
+            yield conflict
         if versions := self._replica.versions.unsupported_versions.values():
             max_version = self._replica.raft.settings.max_protocol_version
             yield describe_unsupported_version(max(versions), max_version)
