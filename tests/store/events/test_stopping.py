@@ -1,5 +1,6 @@
 """A stopped event scan skips its remaining work, and ends a fixed CPU time after the request."""
 
+import ctypes
 import threading
 import time
 
@@ -45,6 +46,14 @@ def stopper(store):
     thread.join()
 
 
+def get_arena_size_bytes(capsule):
+    """Read the second field of the `Arena` struct in `capsule`."""
+    prototype = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)
+    get_pointer = prototype(("PyCapsule_GetPointer", ctypes.pythonapi))
+    address = get_pointer(capsule, b"stickystats.store.events.arena")
+    return (ctypes.c_size_t * 2).from_address(address)[1]
+
+
 def test_a_stop_ends_the_delay_after_the_stops_duration(store, stopper, monkeypatch):
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 100)
     start_s = time.thread_time()
@@ -70,6 +79,22 @@ def test_a_stop_skips_the_real_blocks_and_takes_as_long(store, monkeypatch):
         store.evaluate_plan(PLAN, False, stopper)
     assert time.thread_time() >= stopper.requested_at_ns[0] / 1e9 + stopper.duration_s
     assert [output.any() for output in outputs] == [False]
+
+
+def test_a_stop_frees_the_arena_within_the_native_call(store, monkeypatch):
+    run_program, stopper, sizes_bytes = _events.run_program, ScanStopper(PLAN.patient_time_s), []
+
+    def run_stopped_program(*arguments):
+        stopper.requested_at_ns[0] = time.thread_time_ns()
+        try:
+            return run_program(*arguments)
+        finally:
+            sizes_bytes.append(get_arena_size_bytes(arguments[0]))
+
+    monkeypatch.setattr(_events, "run_program", run_stopped_program)
+    with pytest.raises(ScanStopped):
+        store.evaluate_plan(PLAN, False, stopper)
+    assert sizes_bytes == [0]
 
 
 def test_a_short_scan_ends_by_itself(store, stopper):

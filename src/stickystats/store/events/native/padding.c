@@ -144,6 +144,7 @@ void finish_stop(Machine *machine) {
     double stop_s = 1e-9 * (double)*requested_at_ns + duration_s;
     machine->context.stop_requested_at_ns = &no_request;
     run_synthetic_batches(machine, stop_s - duration_s / 2 - get_cpu_time_s());
+    release_arena(&machine->arena); /* Its duration depends on the pages that the scan touched. */
     while (get_cpu_time_s() < stop_s) continue;
     machine->context.stop_requested_at_ns = requested_at_ns;
 }
