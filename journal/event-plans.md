@@ -14,7 +14,10 @@ varied by a factor of 2.3 within a minute. So builds alternated within one proce
 | New plans | 0.39; 6.7; 13; 50 | 2.14 | 36 | |
 | And the bound for source codes | 0.39; 5.1; 13; 50 | 1.97 | 17 | 0.13; 1.6; 4.5 |
 
-120 definitions gained over 5%, and 7 lost 5 to 28%, where a merged scan is no longer shared.
+120 definitions gained over 5%. At first 7 lost 5 to 28%, where a merged scan was no longer shared, and
+[grouped windows could cost 16 times more](bugs/bug-grouped-windows-refused.md). Now a request that can merge scans is planned with and
+without that, and takes the plan with less work. No definition then loses over 1.1%. With a similar vocabulary, that correction left the
+percentiles within 1%, raised the mean by 0.7%, and moved one more definition above 8.8 ms.
 
 ## Plans
 
@@ -24,7 +27,7 @@ A step that is not planned needs no new weight, so these cannot weaken the delay
 |---|---|
 | Limits are merged with the events, with keys of up to two words, instead of sorted together with them. Ascending limits share one order of the outer events. | 1227, with `RestrictVisit`: 147 to 22 |
 | A union whose repeats cannot change an output scans each table once, for the merged sets. | 1091, with 11 overlapping sets: 48 to 15 |
-| Tests for no event with equal bounds in a conjunction, or for any in a disjunction, share one window. | 211: 12 to 10 |
+| Tests for no event with equal bounds in a conjunction, or for any in a disjunction, share one window if one scan serves them. | |
 | An overlap within the period is a running maximum of the ends. The inner event's own period limits its end. | 757: 31 to 8.4 |
 | One limit needs only the patient's extreme. With only the lower limit in order, the first event from it decides. | 253: 11 to 7.9 |
 

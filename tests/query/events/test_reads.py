@@ -14,8 +14,8 @@ from stickystats.query.events.codec import decode_form
 from stickystats.query.events.form import list_input_names
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.planning.indexes import OBSERVED_COLUMN, list_index_columns
-from stickystats.query.events.planning.planner import plan_program
 from stickystats.query.events.reads import find_form_reads
+from stickystats.query.events.work import plan_program
 from stickystats.query.schema.event_tables import DATE_COLUMNS
 from tests.support.events.evaluator import evaluate_outputs
 from tests.support.events.fixtures import SCHEMA, VOCABULARY, encode_text

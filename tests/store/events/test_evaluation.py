@@ -12,7 +12,7 @@ from stickystats.query.events.codec import decode_form
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
 from stickystats.query.events.planning import sorting, vectors
-from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.work import plan_program
 from stickystats.store.events import evaluation
 from tests.support.events.evaluator import evaluate_outputs
 from tests.support.events.fixtures import SCHEMA, VOCABULARY

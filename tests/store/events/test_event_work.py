@@ -10,9 +10,8 @@ from msgspec.structs import replace
 
 from stickystats.query.events.codec import decode_form
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.planning.planner import plan_program
 from stickystats.query.events.planning.vectors import list_domains
-from stickystats.query.events.work import count_added_batches
+from stickystats.query.events.work import count_added_batches, plan_program
 from stickystats.store.build import ordering
 from stickystats.store.events import _events, evaluation
 from stickystats.store.scan import snapshot

@@ -6,7 +6,7 @@ import pytest
 
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.work import check_event_work, plan_program
 from tests.store.events.test_evaluation import BOUNDS, check_nodes, compile_texts
 from tests.support.events import fixtures
 from tests.support.events.generator import generate_patients, generate_schema
@@ -103,3 +103,23 @@ def test_windows_with_equal_bounds_share_their_sort():
 )
 def test_a_window_sorts_no_more_than_it_must(outer, bounds, sort_count):
     assert count_sorts(f"exists({outer} a WHERE exists(drugs b WHERE {bounds}))") == sort_count
+
+
+def compute_work(text):
+    node = Compiler(Graph(fixtures.SCHEMA), {}, {}).compile_value(text)
+    return check_event_work([node], fixtures.SCHEMA)
+
+
+@pytest.mark.parametrize("outer", ["first(conditions)", "conditions"])
+@pytest.mark.parametrize("condition", ["b.end - b.start > {}", "b.end > b.start"])
+def test_equal_bounds_cost_no_more_than_distinct_bounds(outer, condition):
+    def build_text(offset_step):
+        terms = (
+            f"NOT exists(drugs b WHERE b.code IN ('9', '{100 + index}') AND "
+            f"{condition.format(index)} AND "
+            f"b.start BETWEEN a.start - {30 + index * offset_step} AND a.start)"
+            for index in range(80)
+        )
+        return f"exists({outer} a WHERE {' AND '.join(terms)})"
+
+    assert compute_work(build_text(0)) <= compute_work(build_text(1))

@@ -7,7 +7,7 @@ the scans that include it. The costliest patient has `max_events` of the costlie
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from stickystats.query.errors import TooCostly
@@ -22,7 +22,7 @@ from stickystats.query.events.planning.domains import (
     count_patient_segments,
     get_max_weight,
 )
-from stickystats.query.events.planning.planner import plan_program
+from stickystats.query.events.planning.planner import plan_programs
 from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.schema.model import DEFAULT_MAX_EVENTS, Schema
 
@@ -90,6 +90,16 @@ _KERNEL_WORKS = {
     "sum_rectangles": _KernelWork(150, 55, wide_factor=1.3),
     "search_rectangles": _KernelWork(40, 0.1, wide_factor=1.2),  # Per _SET_ITEMS inner events.
 }
+
+
+def plan_program(
+    outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
+) -> list[Vector]:
+    """Return the result of `plan_programs` with the least work. A merged scan can cost more."""
+    programs = plan_programs(outputs, schema, max_code_count)
+    if len(programs) == 1:
+        return programs[0]
+    return min(programs, key=lambda program: get_patient_work(program, schema))
 
 
 def get_patient_work(program: list[Vector], schema: Schema) -> float:

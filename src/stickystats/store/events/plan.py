@@ -3,9 +3,8 @@
 from typing import NamedTuple
 
 from stickystats.query.events.planning.domains import count_patient_segments
-from stickystats.query.events.planning.planner import plan_program
 from stickystats.query.events.planning.vectors import Vector, list_domains
-from stickystats.query.events.work import get_memory_share, get_patient_work
+from stickystats.query.events.work import get_memory_share, get_patient_work, plan_program
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic

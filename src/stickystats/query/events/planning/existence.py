@@ -1,7 +1,7 @@
 """Finds where a form only tests whether events exist, which needs less work than their number."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node
@@ -42,11 +42,15 @@ def count_uses(nodes: list[Node]) -> Counter[Node]:
 
 
 def group_terms(
-    terms: Iterable[Node], is_conjunction: bool, uses: Counter[Node]
+    terms: Iterable[Node],
+    is_conjunction: bool,
+    uses: Counter[Node],
+    get_scan_key: Callable[[Node], object],
 ) -> list[list[Node]]:
     """Return groups of terms that together are one test of the union of their windows' events.
 
     A conjunction groups tests for no event, and a disjunction tests for any, with equal bounds.
+    Their events must have equal scan keys, since a concatenation of scans has longer vectors.
     Events that have another use stay apart, since the union would sort them again.
     """
     groups: dict[object, list[Node]] = {}
@@ -57,10 +61,7 @@ def group_terms(
             chain = (term, term.operands[0], window, *window.operands[:1])
             if isinstance(window.operation, ops.Window) and all(uses[it] == 1 for it in chain):
                 source, *bounds = window.operands
-                names = [
-                    it.operation.column for it in bounds if isinstance(it.operation, ops.Bound)
-                ]
-                key = (*bounds, *[source.get_event_column(name).scale for name in names])
+                key = (get_scan_key(source), *bounds)
         groups.setdefault(key, []).append(term)
     return list(groups.values())
 

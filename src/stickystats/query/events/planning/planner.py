@@ -1,11 +1,14 @@
 """Translates each node of a form into vectors."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from functools import partial, reduce
 from typing import NamedTuple
 
+from stickystats.query.errors import TooCostly
 from stickystats.query.events import operations as ops
+from stickystats.query.events.limits import MAX_PLANNED_CODES
 from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.planning import existence
 from stickystats.query.events.planning.domains import PATIENTS, CodeBounds, CodeCounter, Support
@@ -37,14 +40,26 @@ from stickystats.query.schema.model import Column, Schema
 _MAX_LAZY_DEPTH = 24  # Deeper nodes are planned in order, which limits the recursion.
 
 
-def plan_program(
+def plan_programs(
     outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
-) -> list[Vector]:
-    """Return the vectors that compute and write `outputs`, in an order of evaluation.
+) -> list[list[Vector]]:
+    """Return equivalent programs: one without merged scans, and possibly one with them.
 
-    Raises TooCostly once a CodeCounter exceeds `max_code_count`.
+    Each has the vectors that compute and write `outputs`, in an order of evaluation. Raises
+    TooCostly once the first one's CodeCounter exceeds `max_code_count`.
     """
-    planner = _Planner(schema, list(outputs.values()), CodeCounter(max_code_count))
+    nodes = list(outputs.values())
+    planner = _Planner(schema, nodes, CodeCounter(max_code_count), merges_scans=False)
+    programs = [_build_program(planner, outputs)]
+    if planner.has_mergeable_scans:
+        with suppress(TooCostly):
+            counter = CodeCounter(MAX_PLANNED_CODES)
+            planner = _Planner(schema, nodes, counter, merges_scans=True)
+            programs.append(_build_program(planner, outputs))
+    return programs
+
+
+def _build_program(planner: "_Planner", outputs: Mapping[str, Node]) -> list[Vector]:
     needed = {planner.write_output(name, node) for name, node in outputs.items()}
     vectors, sorted_keys = planner.builder.vectors.values(), dict[Vector, Vector]()
     for vector in reversed(vectors):
@@ -80,10 +95,14 @@ class _Selection(NamedTuple):
 class _Planner:
     """A method's `scope` has the current events, and its result has one element for each."""
 
-    def __init__(self, schema: Schema, outputs: list[Node], code_counter: CodeCounter) -> None:
+    def __init__(
+        self, schema: Schema, outputs: list[Node], code_counter: CodeCounter, merges_scans: bool
+    ) -> None:
         nodes = list_nodes(outputs)
         self.builder = builder = VectorBuilder(schema.max_events, code_counter)
         self._schema = schema
+        self._merges_scans = merges_scans
+        self.has_mergeable_scans = False
         self._values: dict[tuple[Node, object], Vector] = {}
         self._relations: dict[tuple[Node, Support], Relation] = {}
         self._sorted_relations: dict[Relation, Relation] = {}
@@ -145,10 +164,25 @@ class _Planner:
             events = events.apply_filter(events.read_column(OBSERVED_COLUMN.name))
             terms = [term for term in terms if not is_observation_test(term)]
         terms.sort(key=self._ordered_nodes.__contains__)
-        for group in existence.group_terms(terms, True, self._uses):
+        for group in self._group_terms(terms, True):
             events = self._prepare_scope(events, *group)
             events = events.apply_filter(self._plan_terms(group, True, events))
         return events
+
+    def _group_terms(self, terms: Iterable[Node], is_conjunction: bool) -> list[list[Node]]:
+        groups = existence.group_terms(terms, is_conjunction, self._uses, self._get_scan_key)
+        return self._select_merges(groups)
+
+    def _select_merges(self, groups: list[list[Node]]) -> list[list[Node]]:
+        """Return `groups` with `merges_scans`, and otherwise one group per node."""
+        self.has_mergeable_scans |= any(group[1:] for group in groups)
+        return groups if self._merges_scans else [[node] for group in groups for node in group]
+
+    def _get_scan_key(self, node: Node) -> object:
+        """Nodes with equal keys differ only in their code set, so one scan can serve them."""
+        if (selection := self._find_selection(node)) and len(selection.sets) == 1:
+            return (selection.table.name, *selection.sets, *selection.terms)
+        return node
 
     def _plan_terms(self, group: list[Node], is_conjunction: bool, scope: Relation) -> Vector:
         """`group` is one of `group_terms`."""
@@ -180,12 +214,9 @@ class _Planner:
         """An event of several nodes can occur fewer times, so that one scan serves their sets."""
         groups: dict[object, list[Node]] = {}
         for node in dict.fromkeys(nodes):
-            key: object = node
-            if (selection := self._find_selection(node)) and len(selection.sets) == 1:
-                key = (selection.table.name, *selection.sets, *selection.terms)
-            groups.setdefault(key, []).append(node)
+            groups.setdefault(self._get_scan_key(node), []).append(node)
         relations = []
-        for group in groups.values():
+        for group in self._select_merges(list(groups.values())):
             if len(group) == 1:
                 relations.append(self._plan_events(group[0], support))
                 continue
@@ -392,7 +423,7 @@ class _Planner:
                 return builder.test_range(flags, 0, 0) if negated else flags
             case ops.And() | ops.Or():  # Each result is combined while it is in a cache.
                 is_conjunction = isinstance(node.operation, ops.And)
-                groups = existence.group_terms(operands, is_conjunction, self._uses)
+                groups = self._group_terms(operands, is_conjunction)
                 flags_in_order = (self._plan_terms(it, is_conjunction, scope) for it in groups)
                 extreme = MINIMUM if is_conjunction else MAXIMUM
                 return reduce(partial(builder.select_extreme, extreme), flags_in_order)

@@ -67,6 +67,8 @@ class Window(NamedTuple):
 
     def test_existence(self) -> Vector:
         builder, first, last = self.builder, self.intervals[0], self.intervals[-1]
+        if self.inner.weights.constant == 0:
+            return builder.fill_constant(self.outer.patients.domain, 0)
         if not self.equalities and len(self._list_limits()) == 1:  # This needs no sort.
             extreme = MAXIMUM if first.low else MINIMUM
             best = self.outer.broadcast_values(self.inner.find_extreme(extreme, first.values))
