@@ -14,6 +14,7 @@ from stickystats.ingest.events import patients
 from stickystats.ingest.events.load import load_events
 from stickystats.ingest.readers import open_inputs
 from stickystats.ingest.table import build_table
+from stickystats.query.events.event_order import rank_added_columns
 from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadOptions, ignore_progress
 
@@ -120,6 +121,16 @@ def test_thinning_keeps_first_last_and_evenly_spaced_events(tmp_path):
     loaded, rows = load_files(tmp_path, {"a.csv": events}, schema)
     assert rows == sort_rows(create_events(7, "A", [0, 13, 38, 63, 88, 101]) + unchanged)
     assert (loaded.thinned_patient_count, loaded.reports["visits"].thinned_count) == (1, 96)
+
+
+def test_added_column_does_not_change_which_events_thinning_keeps(tmp_path):
+    schema = replace(SCHEMA, max_events=2, excess_events="thin")
+    (table,) = schema.tables
+    columns = tuple(it for it in table.columns if it.name != "amount")
+    old_schema = replace(schema, tables=(replace(table, columns=columns),))
+    events = [(7, 0, 9000, amount, "A", cost, "a") for cost, amount in enumerate([1, 0, 3, 2])]
+    _, rows = load_files(tmp_path, {"a.csv": events}, rank_added_columns(old_schema, schema))
+    assert rows == [events[0], events[-1]]
 
 
 def test_thinning_ignores_row_order(tmp_path):

@@ -5,13 +5,15 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from stickystats.query.schema.event_tables import EventTable
+from stickystats.query.schema.event_tables import EventTable, get_order_key
 from stickystats.query.schema.model import Column
 from stickystats.store.build.output import Array
 
 
 def list_sort_columns(table: EventTable) -> list[Column]:
-    return sorted(table.columns, key=lambda it: (it.name != "start", it.name != "end", it.name))
+    return sorted(
+        table.columns, key=lambda it: (it.name != "start", it.name != "end", get_order_key(it))
+    )
 
 
 def sort_events(table: EventTable, positions: Array, columns: Mapping[str, Array]) -> Array:

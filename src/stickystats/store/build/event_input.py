@@ -10,7 +10,7 @@ from stickystats.store.build.output import Array
 
 @dataclass(frozen=True)
 class EventPartition:
-    """Events in order of position, start, end and the other columns by name.
+    """Events in order of position, start, end and the other columns by `get_order_key`.
 
     Nulls sort last, and codes and categories sort as text.
     """
