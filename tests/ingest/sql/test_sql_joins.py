@@ -90,6 +90,21 @@ def test_query_can_convert_the_format_itself(tmp_path, prefix, join):
 
 
 @pytest.mark.parametrize(
+    "expression",
+    [
+        "coalesce(new_id, patient)",
+        "if(old_id IS NULL, patient, new_id)",
+        "CASE WHEN old_id IS NULL THEN patient ELSE new_id END",
+    ],
+)
+def test_query_can_map_the_format_with_a_crosswalk(tmp_path, expression):
+    inputs = INPUTS + format_table("crosswalk", old_id=IDENTIFIER, new_id=IDENTIFIER)
+    files = create_files("00") | {"crosswalk.csv": "old_id,new_id\n001,1\n002,2\n"}
+    joins = f"visits LEFT JOIN crosswalk ON patient = old_id JOIN person ON mrn = {expression}"
+    assert load_query(tmp_path, f"{SELECT} {joins} GROUP BY ALL", files, inputs) == [1, 1]
+
+
+@pytest.mark.parametrize(
     "sql",
     [
         f"SELECT mrn AS id, 1{' + 0' * 700} AS x FROM person",
