@@ -46,6 +46,17 @@ def count_events(directory, rows_by_name, **options):
         ("labs (1).csv", "labs (2).csv"),
         ("labs_v1.csv", "labs_v2.csv"),
         ("2024-01-05.csv", "2024-02-05.csv"),
+        ("data_20240105.csv", "data_20240205.csv"),
+        ("data_2024_01.csv", "data_2024_02.csv"),
+        ("data_05_11_24.csv", "data_05_12_24.csv"),
+        ("labs_20240105_003012.csv", "labs_20240205_003027.csv"),
+        ("labs_2024-01-05_0030.csv", "labs_2024-01-05_0045.csv"),
+        ("labs_20240105_001.csv", "labs_20240205_002.csv"),
+        ("labs_2024.01.05.csv", "labs_2024.01.06.csv"),
+        ("labs_v1.0.csv", "labs_v1.1.csv"),
+        ("labs_part_20240105.csv", "labs_part_20240205.csv"),
+        ("labs_part1_20240105.csv", "labs_part1_20240205.csv"),
+        ("labs_part1_5_1_2024.csv", "labs_part1_5_2_2024.csv"),
         ("part1.csv", "part1.corrected.csv"),
         ("part1.csv", "old/part2.csv"),
         ("year=2020/labs.csv", "year=2020/labs.new.csv"),
@@ -64,6 +75,21 @@ def test_one_event_in_two_files_is_refused(tmp_path, invalid_events):
     files = {"a.csv": rows[:3000], "b.csv": rows[3000:6000], "c.csv": rows[5999:]}
     with pytest.raises(LoadError, match=r"b\.csv and \S+c\.csv .* 1 of the former's events"):
         count_events(tmp_path, files, invalid_events=invalid_events)
+
+
+def test_equal_events_at_different_times_are_no_overlap(tmp_path):
+    times = [f"2020-01-01 {hour:02}:00:00" for hour in range(24)]
+    rows = [f"{key},{time},a,1\n" for key in range(5) for time in times]
+    assert count_events(tmp_path, {"labs_1.csv": rows[:60], "labs_2.csv": rows[60:]}) == len(rows)
+    with pytest.raises(LoadError, match=" 2 of the former's events"):
+        count_events(tmp_path, {"labs_1.csv": rows[:62], "labs_2.csv": rows[60:]})
+
+
+def test_event_without_a_time_overlaps_one_at_any_time(tmp_path):
+    rows = create_rows(range(4))
+    timed_rows = [row.replace(",a,", " 08:30:00,a,") for row in rows]
+    with pytest.raises(LoadError, match=" 1 of the former's events"):
+        count_events(tmp_path, {"labs_1.csv": rows[:1001], "labs_2.csv": timed_rows[1000:]})
 
 
 def test_rebinding_accepts_files_that_overlap(tmp_path):
@@ -90,6 +116,9 @@ def test_files_may_repeat_their_own_events_and_share_some_days(tmp_path):
         ("labs.1.csv", "labs.2.csv"),
         ("0-of-2.csv", "1-of-2.csv"),
         ("labs-000000000000.csv", "labs-000000000001.csv"),
+        ("labs_20240105_000.csv", "labs_20240105_001.csv"),
+        ("labs_part1_20240105.csv", "labs_part2_20240106.csv"),
+        ("data_9.csv", "data_10.csv"),
         ("data_0_0_0.csv", "data_0_1_0.csv"),
         ("0000_part_00.csv", "0001_part_00.csv"),
         ("ward=a/labs.csv", "ward=b/labs.csv"),

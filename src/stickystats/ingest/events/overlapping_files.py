@@ -22,18 +22,26 @@ from stickystats.store.parallel import map_in_order
 from stickystats.store.skipped_files import remove_format_suffixes
 
 EXPORT_FIELD = "#export"  # As uint32: the index of the export's first source.
+MINUTE_FIELD = "#minute"  # As uint16: the start's minute of the day, or 0 without a time.
 
-# As in `part1`, DuckDB's `data_0`, PyArrow's `UUID-0`, `2`, `labs.2`, `2-of-4` and `labs-000`.
+_INDEX = r"(?:0|[1-9]\d{0,2})"  # Neither a year nor a padded month or day.
+# As in `part1`, DuckDB's `data_0`, PyArrow's `UUID-0` and `2-of-4`.
+_LABELED_NUMBER = re.compile(
+    r"(?:part|chunk|shard|^[0-9a-f]{32}-)[-_. (]*(?:00\d+|\d{1,5})(?!\d)"
+    rf"(?:(?:_{_INDEX})+(?![-_.]?\d))?"
+    rf"|^data_(?:\d{{1,3}}|{_INDEX}(?:_{_INDEX})+)(?![-_.]?\d)|\d+-of-\d+"
+)
+# Also `2`, `labs.2` and `labs-000`, but not the version `1.2` or the time in `20240105_0030`.
 _PART_NUMBER = re.compile(
-    r"(?:part|chunk|shard|^data_|^[0-9a-f]{32}-)[-_. (]*\d+(?:_\d+)*"
-    r"|(?:^|\.)\d{1,3}$|\d+-of-\d+|(?<![^\W_])c?00\d+(?![^\W_]|-[0-9a-f]{4})"
+    _LABELED_NUMBER.pattern + r"|(?:^|(?<!\d)\.)\d{1,3}$"
+    r"|(?<![^\W_])(?!(?<=\d\D)(?:\d{4}|\d{6})(?!\d))c?00\d+(?![^\W_]|-[0-9a-f]{4})"
 )
 
 
 def assign_exports(sources: Sequence[Source]) -> dict[Source, int]:
     """Return the EXPORT_FIELD of each source, or nothing if there is only one export."""
     keys: dict[Source, object] = {source: source for source in sources}
-    parts = defaultdict[Path, dict[Source, tuple[tuple[str, ...], str]]](dict)  # By directory.
+    parts = defaultdict[object, dict[Source, tuple[tuple[str, ...], str]]](dict)
     for source in sources:
         path = Path(source.name).absolute()
         partitions = [name for name in path.parent.parts if "=" in name]
@@ -42,12 +50,15 @@ def assign_exports(sources: Sequence[Source]) -> dict[Source, int]:
         if numbers or partitions:
             series_name = _PART_NUMBER.sub("", stem) + path.name[len(stem) :]
             directory = Path(*(name for name in path.parent.parts if "=" not in name))
-            parts[directory][source] = ((*partitions, *numbers), series_name)
-    for directory, files in parts.items():
+            # An unlabeled number beside another date or version may number the exports.
+            is_labeled = partitions or _LABELED_NUMBER.search(stem)
+            version = [] if is_labeled else re.findall(r"\d+", _PART_NUMBER.sub("", stem))
+            parts[directory, *version][source] = ((*partitions, *numbers), series_name)
+    for group_key, files in parts.items():
         # A number occurs twice if a part has a copy, or if the directory has two exports.
         has_unique_numbers = len({number for number, _ in files.values()}) == len(files)
         for source, (_, name) in files.items():
-            keys[source] = (directory, "" if has_unique_numbers else name)
+            keys[source] = (group_key, "" if has_unique_numbers else name)
     indexes: dict[object, int] = {}
     exports = {it: indexes.setdefault(keys[it], index) for index, it in enumerate(sources)}
     return exports if len(indexes) > 1 else {}
@@ -57,16 +68,18 @@ def describe_overlap(
     table_name: str, sources: Sequence[Source], files: PartitionFiles, options: LoadOptions
 ) -> str | None:
     """Return an error message if two exports share an event, or most patients and starts of one."""
-    counts = np.zeros((3, len(sources)), np.int64)
-    others = np.zeros((2, len(sources)), np.int64)
+    counts = np.zeros((5, len(sources)), np.int64)
+    others = np.zeros((3, len(sources)), np.int64)
     for partition_counts, partition_others in map_in_order(
         lambda index: _count_matches(files.read_records(index), len(sources)),
         range(len(files.record_counts)),
         count_threads(files.list_sort_sizes_bytes(), options),
     ):
         counts += partition_counts
-        others = np.where(partition_counts[1:], partition_others, others)
-    event_counts, start_counts, equal_counts = counts
+        others = np.where(partition_counts[2:], partition_others, others)
+    event_counts, timed_counts, start_counts, equal_counts, equal_time_counts = counts
+    if timed_counts[equal_counts > 0].all():  # A copy without times matches at any time.
+        equal_counts, others[1] = equal_time_counts, others[2]
     is_copy = (start_counts >= MIN_SHARED_COUNT) & (2 * start_counts > event_counts)
     if equal_counts.any():
         index = int(equal_counts.argmax())
@@ -85,14 +98,18 @@ def describe_overlap(
 
 
 def _count_matches(records: Array, source_count: int) -> tuple[Array, Array]:
-    """Count each export's events, those whose start another has, and those that another has.
+    """Count each export's events, those with a time, and three kinds of matches in other exports.
 
-    For the last two counts, also return one such other export.
+    A match has the same start, the same values, or the same values and time. For each kind, also
+    return one such other export.
     """
-    counts = [np.bincount(records[EXPORT_FIELD], minlength=source_count)]
-    others = np.zeros((2, source_count), np.int64)
-    all_names = [name for name in records.dtype.names or () if name != EXPORT_FIELD]
-    for index, names in enumerate([[POSITION_FIELD, "start"], all_names]):
+    exports = records[EXPORT_FIELD]
+    timed_exports = exports[records[MINUTE_FIELD] > 0]
+    counts = [np.bincount(it, minlength=source_count) for it in (exports, timed_exports)]
+    others = np.zeros((3, source_count), np.int64)
+    value_names = [it for it in records.dtype.names or () if it not in (EXPORT_FIELD, MINUTE_FIELD)]
+    name_lists = [[POSITION_FIELD, "start"], value_names, [*value_names, MINUTE_FIELD]]
+    for index, names in enumerate(name_lists):
         records, other_exports = _select_shared_records(records, names)
         counts.append(np.bincount(records[EXPORT_FIELD], minlength=source_count))
         others[index, records[EXPORT_FIELD]] = other_exports
