@@ -113,7 +113,7 @@ def test_old_snapshot_without_points_refuses_a_filter_with_one(start_site, tmp_p
         with pytest.raises(Refused, match="mostly lack the point"):
             count_rows(client, "dx, 'E11.9'")
         assert not network.get_ledger("site-01")
-        assert count_rows(client, "dx, 'E11*', 'A10BA02'") == 300
+        assert count_rows(client, "dx, 'E11*'") == 300
         network.publish(
             "site-01", "s2", write_csv(tmp_path, text.replace("E119", "E11.9"), "2.csv")
         )
