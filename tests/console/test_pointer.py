@@ -25,6 +25,23 @@ RESPOND_ON_PRESS = """() => {
     return press.then(() => response);
   };
 }"""
+# Returns whether updates had resumed after each event. Timers run in order, so load has no effect.
+DISPATCH_TAP = """async (control, eventTypes) => {
+  const moduleUrl = new URL("ui/pointer.js", document.querySelector("script[type=module]").src);
+  const { waitForPointerRelease } = await import(moduleUrl);
+  const dispatchTouch = (type) =>
+    control.dispatchEvent(new PointerEvent(type, { bubbles: true, pointerType: "touch" }));
+  dispatchTouch("pointerdown");
+  let isReleased = false;
+  const release = waitForPointerRelease().then(() => (isReleased = true));
+  const states = [];
+  for (const type of eventTypes) {
+    dispatchTouch(type);
+    states.push(await new Promise((resolve) => setTimeout(() => resolve(isReleased))));
+  }
+  await release;
+  return states;
+}"""
 
 
 def open_steps(page, network):
@@ -70,3 +87,10 @@ def test_updates_resume_if_the_page_misses_the_release(page, network, event_type
     with press_control(page, get_button(page, "Add step")):
         page.evaluate("(type) => document.body.dispatchEvent(new PointerEvent(type))", event_type)
         wait_for_estimate(page)
+
+
+def test_updates_wait_for_the_click_of_a_tap_until_a_timeout(page, network):
+    open_steps(page, network)
+    button = get_button(page, "Add step")
+    assert button.evaluate(DISPATCH_TAP, ["pointerup"]) == [False]
+    assert button.evaluate(DISPATCH_TAP, ["pointerup", "click"]) == [False, True]
