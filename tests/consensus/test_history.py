@@ -308,3 +308,36 @@ def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
     commit_commands(cluster, b"last", 1)
     for node in cluster.nodes.values():
         assert node.replica.application.get_commands()[-3:] == [b"new3", b"new4", b"last0"]
+
+
+@pytest.mark.xfail(strict=True, reason="the leader's proof of a commit needs the returning replica")
+def test_replica_that_missed_an_override_rejoins_after_another_replica_has_rebooted():
+    cluster = start_replica_a_after_override_and_reboot()
+    assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
+
+
+def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_restore():
+    """For "a", this looks like the reboot after an override: only one peer is trusted."""
+    cluster, early_disks, original_disks = create_lost_history(0, 0, 1)
+    history = list(cluster.history)
+    roll_back_group(cluster, early_disks, 10, is_backup=True)
+    commit_commands(cluster, b"abandoned", 5)
+    late_disks = copy_disks(cluster)
+    roll_back_group(cluster, original_disks, 10, is_backup=False)
+    cluster.history[:] = history
+    commit_commands(cluster, b"new", 5)
+    for name in "bc":
+        cluster.crash(name)
+    witness = cluster.nodes["b"].disk.witness
+    for name in "bc":
+        mount_disk(cluster, name, late_disks[name])
+    cluster.nodes["b"].disk.witness = witness  # Its machine has not rebooted.
+    cluster.run_for(5000)
+    for name in "bc":
+        cluster.start(name)
+    assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, True, False]
+    cluster.run_for(30_000)
+    node = cluster.nodes["a"]
+    assert node.disk.set_aside_count == 0
+    assert node.replica.application.get_commands()[-1] == b"new4"
+    assert sorted(node.raft.history.rejected_terms) == ["b", "c"]
