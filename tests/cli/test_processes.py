@@ -27,7 +27,8 @@ def test_calls_overlap_and_their_output_does_not():
     assert run_script([1, 2, 5]).stdout == expected
 
 
-def test_exception_of_a_call_follows_the_earlier_output():
+def test_exception_of_a_call_follows_the_output_of_every_call():
     result = run_script([1, 0, 5])
-    assert (result.returncode, result.stdout) == (1, "start 1\nend 1\n")
+    expected = "start 1\nend 1\nstart 0\nend 0\nstart 5\nend 5\n"
+    assert (result.returncode, result.stdout) == (1, expected)
     assert "ZeroDivisionError" in result.stderr

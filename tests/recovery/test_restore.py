@@ -65,6 +65,23 @@ def test_rolled_back_site_stops_until_its_steward_restores_it(network):
     assert "lacks nothing" in run_command("site", "restore", site_directory).stdout
 
 
+def test_reconcile_reports_every_site_if_one_lacks_its_admin_key(network):
+    ages.request_new_counts(network)
+    ages.get_settled_budgets(network)
+    key_path = network.directory / "site-01" / "admin.key"
+    moved_path = key_path.rename(key_path.with_suffix(".moved"))
+    try:
+        result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
+    finally:
+        moved_path.rename(key_path)
+    first_line, last_line = result.stdout.splitlines()
+    assert first_line.startswith("site-01: not compared: ")
+    assert "admin.key" in first_line
+    assert last_line == "site-02: 1 draws agree"
+    assert result.returncode == 1
+    assert "1 of 2 sites" in result.stderr
+
+
 def test_site_that_lost_every_disk_restores_a_history_of_several_pages(network):
     with run_load(network, thread_count=8) as releases:
         wait_until(lambda: len(releases) > history.MAX_PAGE_ENTRIES)

@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperCommand, TyperOption
 
-from stickystats.cli.common.messages import print_error
+from stickystats.cli.common.messages import format_error, needs_traceback, print_error
 
 # Each module exports a Typer `app`. These become command groups, by name.
 COMMAND_MODULES = {
@@ -92,23 +92,12 @@ def main() -> None:
     try:
         create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="stickystats")
     except Exception as error:
-        if not _is_expected(error) or os.environ.get("STICKYSTATS_TRACEBACK"):
+        if needs_traceback(error):
             raise
-        print_error(_format_error(error))
+        print_error(format_error(error))
         sys.exit(1)
     finally:
         gc.freeze()  # Collecting every imported module at exit takes about 40 ms.
-
-
-def _is_expected(error: Exception) -> bool:
-    is_own_error = type(error).__module__.startswith("stickystats.")
-    return is_own_error or isinstance(error, ValueError | OSError)
-
-
-def _format_error(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename is not None:
-        return f"{error.filename}: {error.strerror}"
-    return str(error) or type(error).__name__
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,5 +1,6 @@
 """Warnings and errors. They can quote text from an analyst, a site or the coordinator."""
 
+import os
 import sys
 
 
@@ -17,3 +18,15 @@ def print_warning(message: str) -> None:
 
 def print_error(message: str) -> None:
     print(f"error: {escape_controls(message)}", file=sys.stderr)
+
+
+def needs_traceback(error: Exception) -> bool:
+    is_own_error = type(error).__module__.startswith("stickystats.")
+    is_expected = is_own_error or isinstance(error, ValueError | OSError)
+    return not is_expected or bool(os.environ.get("STICKYSTATS_TRACEBACK"))
+
+
+def format_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename is not None:
+        return f"{error.filename}: {error.strerror}"
+    return str(error) or type(error).__name__

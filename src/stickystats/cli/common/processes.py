@@ -8,7 +8,6 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import redirect_stdout
-from functools import partial
 from io import StringIO
 from typing import TypeVar
 
@@ -20,23 +19,30 @@ Result = TypeVar("Result")
 
 
 def run_concurrently(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
-    """Return the results, and print each call's output, in the order of `items`."""
+    """Return the results, and print each call's output, in the order of `items`.
+
+    If calls raise, the first exception is raised after the output of every call.
+    """
     if len(items) <= 1:
         return list(map(function, items))
     process_count = min(len(items), PROCESSES_PER_CORE * (os.cpu_count() or 1), MAX_PROCESS_COUNT)
-    results = []
     context = multiprocessing.get_context("fork")
     with ProcessPoolExecutor(process_count, context, _initialize_worker) as executor:
-        for result, output in executor.map(partial(_capture_output, function), items):
-            sys.stdout.write(output)
+        futures = [executor.submit(_capture_output, function, item) for item in items]
+        for future in futures:
+            error = future.exception()
+            sys.stdout.write(getattr(error, "captured_output", "") if error else future.result()[1])
             sys.stdout.flush()
-            results.append(result)
-    return results
+    return [future.result()[0] for future in futures]
 
 
 def _capture_output(function: Callable[[Item], Result], item: Item) -> tuple[Result, str]:
     with redirect_stdout(StringIO()) as output:
-        return function(item), output.getvalue()
+        try:
+            return function(item), output.getvalue()
+        except Exception as error:
+            vars(error)["captured_output"] = output.getvalue()  # Pickled with the exception.
+            raise
 
 
 def _initialize_worker() -> None:

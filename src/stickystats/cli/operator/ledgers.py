@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickystats.cli.common.confirmation import YesOption, confirm_action
-from stickystats.cli.common.messages import print_warning
+from stickystats.cli.common.messages import format_error, needs_traceback, print_warning
 from stickystats.cli.common.options import DatasetOption, SiteDirectory, TimeoutOption
 from stickystats.client.columns import format_value
 
@@ -206,12 +206,12 @@ def _print_report(report: "RepairReport", prefix: str = "") -> bool:
 
 
 def _report_site(site_directory: Path, repairs: bool, timeout_s: float) -> bool:
-    from stickystats.runtime.net.rpc import RpcError
-
     try:
         return _reconcile_site(site_directory, repairs, timeout_s)
-    except RpcError as error:
-        print(f"{site_directory.name}: not compared: {format_value(str(error))}")
+    except Exception as error:
+        print(f"{site_directory.name}: not compared: {format_value(format_error(error))}")
+        if needs_traceback(error):
+            raise
         return False
 
 
