@@ -85,7 +85,7 @@ leaders, and answered last in 88% of the rounds.
 | Leadership returned to a machine that it would soon leave again. | It waits while that machine's mean load, plus 1, is over 1.5 times the leader's. |
 | A paused core shows few waiting threads. | Steal time above 10%, over 3 s, counts as load: 40% as 10 threads per core. |
 
-As load, steal time moves a leader only to a clearly better machine, from about 25%, and also keeps scans and returning leaders
+As load, steal time moves a leader only to a clearly better machine, from about 25%, and also keeps returning leaders
 away. [An earlier rule](scale.md#hand-over-from-a-machine-with-steal-time) gained nothing at 12%. A replica with steal time also
 waits longer before it suspects a silent leader, by about 0.5 s at 40%.
 

@@ -24,12 +24,14 @@ each losing up to 30% of its time, and 7 leaders on the slowest. The times are o
 - Open calls alone give a slow machine a call whenever it has finished the last, so it stays saturated.
 - A mean alone decays while a replica's calls are stuck, and then attracts more of them.
 - **Wrong guess:** that heavy calls, which vary tenfold, need an estimate of their work or a mean of their own.
-- Not built: the machines' load from the probes. It sees neither a saturated interpreter, nor a cold store, nor a distant
-  follower. It also follows the scan's CPU time without its delay.
+- The machines' load from the probes sees neither a saturated interpreter, nor a cold store, nor a distant follower. It was
+  added as a lower bound, and [removed again](#a-second-mistake-cpu-load-in-the-estimate).
 
 A duration runs from a call's arrival until its entry can be proposed. So it includes the scan's random delay, and is a part
-of what the coordinator already observes. A function of such durations reveals no more than they do (P9). Calls with events are
-neither delegated nor measured. A single request at an idle site stays with the leader, so low load costs no more messages.
+of what the coordinator already observes. The estimates read only such times and the request, so they reveal no more than those
+times do (P9). The choice also excludes followers that consensus finds slow, and that flag does follow CPU load (see below).
+Calls with events are neither delegated nor measured. [Light and heavy calls](bugs/bug-light-call-waits-for-heavy-backlog.md) have
+separate estimates. A single request at an idle site stays with the leader, so low load costs no more messages.
 
 ## A mistake: every site tried the slow follower
 
@@ -37,28 +39,55 @@ The first version let an unused follower's mean decay to zero within seconds, so
 77 share three machines, so some site would try the slowest machine in every batch. In that run the last site's work took 600 ms,
 against a median of 62. Delegation was not isolated as the cause.
 
-A follower's duration is now at least the leader's mean, times the ratio of their machines' loads from the probes. The load
-follows a scan's CPU time without its delay, as the choice of leader always has. It is a mean over seconds of a whole machine,
-and a patient adds at most 61 µs to a typical scan. Its effect on P9 was not measured.
+The second version took a follower's duration to be at least the leader's mean, times the ratio of their machines' loads.
 
 | The model, p50 / p99 | 300 a second | 450 | 100, with a third machine of speed 0.12 and no leaders |
 |---|---|---|---|
 | The leader scans everything | Saturated | Saturated | 58 / 400 |
 | First version | 50 / 234 | 106 / 674 | 40 / 630 |
 | With the load ratio | 62 / 204 | 114 / 662 | 44 / 634 |
-| **And a decay time of 20 s instead of 5, with a weight of 0.4** (longer runs) | 60 / 214 | 108 / 564 | 42 / 308 |
+| And a decay time of 20 s instead of 5, with a weight of 0.4 (longer runs) | 60 / 214 | 108 / 564 | 42 / 308 |
 
 Not built: repeating a call elsewhere after a few times its expected duration. Without an estimate of its work, that would
 repeat most heavy calls.
+
+## A second mistake: CPU load in the estimate
+
+An independent tester (a model) noted that the load follows a scan's CPU time, which excludes its delay. One patient's share of it
+is small, but no bound shows that it cannot be resolved. The load is the larger of two terms.
+
+- Runnable threads per core, sampled at each probe. A patient adds up to d = 61 µs, so at 200 ms between probes one scan in 3,300
+  changes a sample. For a scan of 1 ms, that is a probability of 0.53% against 0.50%. At 99.99% confidence, an observer of the
+  samples needs 3.89² × 2 × 0.0052 / 0.000305² = 1.7 million pairs. At 50 ms and 0.1 ms it is 53,000, below the delay's 100,000.
+- The process's ratio of waiting to running, from exact counters. If it runs 50 ms in the 2 s window, d changes that by 0.12%.
+  Nothing guarantees any noise in this term, and each call compared it with a threshold that an analyst's own calls can move.
+
+So the estimate no longer reads the load. An unused follower's mean decays towards the leader's mean instead of zero. So only a
+backlog tries an unmeasured or slower follower. The cost is that a slow leader keeps all calls until two of them overlap.
+
+A new fluid model of the 13 sites compared the rules. Each figure is the median of three seeds, and none is from real machines.
+
+| p50 / p99, ms | 100 a second | 300 | 400 | 100, with a third machine of speed 0.12 and no leaders |
+|---|---|---|---|---|
+| At least the leader's mean times the load ratio | 24 / 110 | 64 / 426 | 130 / 992 | 20 / 110 |
+| At least the leader's mean | 32 / 154 | 84 / 524 | 134 / 1,072 | 20 / 100 |
+| Decay towards zero | 20 / 92 | 62 / 420 | 120 / 836 | 20 / 114 |
+| **Decay towards the leader's mean** | 20 / 94 | 60 / 402 | 124 / 904 | 20 / 102 |
+
+The last two do not differ clearly at 13 sites, but decay towards zero makes every site try the slow follower again.
+
+CPU load still decides which replica leads, and which followers are slow: those whose score exceeds three times the best one, plus
+a margin. That dependence is older than this rule, has no proven bound either, and is [documented](../docs/privacy.md#what-remains).
 
 ## Calls finished all at once
 
 Under overload, goodput came in bursts, and was zero for the first 6 s. There were two causes.
 
 - A site's scan queue gave analysts turns, but a call is answered only after its last job. Every batch has a request of the
-  busiest analyst, so no call finished until nearly all did. The jobs of a call with several analysts now share one queue.
+  busiest analyst, so no call finished until nearly all did. The light jobs of a call with several analysts now share one
+  queue. [Heavy jobs do not](bugs/bug-shared-call-gets-one-turn.md).
 - A follower dropped jobs after 1 s, and the leader took calls back after 2 s, to the end of its own queue. Now it takes a late
-  call back only if it would itself be faster, and a follower skips a job only once the vote is logged or the term has changed.
+  call back only if it would itself be faster, or after 10 s. A follower skips a job only once the vote is logged or the term has changed.
 
 Five sites of 24 million rows in all, on three single cores with a busy loop each, were offered 450 releases a second for 20 s.
 Each row is one run, at a load average of 43 to 69, and includes the rows above it.

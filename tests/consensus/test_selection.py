@@ -283,7 +283,7 @@ def test_leadership_does_not_return_to_a_machine_that_is_still_much_busier():
     cluster.nodes[leader].cpu_load = 2.5
     cluster.run_for(FAILBACK_DELAY_MS + 20_000)
     assert len(cluster.election_reasons) == 2
-    load_ratio = cluster.nodes[cluster.get_leader()].replica.get_load_ratio(leader)
+    load_ratio = cluster.nodes[cluster.get_leader()].replica.selection.get_load_ratio(leader)
     assert load_ratio == pytest.approx(3.5, abs=0.01)
 
 

@@ -30,7 +30,7 @@ PREPARES = [create_prepare(number, [query]) for number, query in enumerate(PROBE
 class Replica(HonestSite):
     """Has a log of its own, so that a test can make the replicas' states differ."""
 
-    peer_names, load_ratio = ("first", "second"), 0.5
+    peer_names = ("first", "second")
 
     def __init__(self):
         self.outbox, self.slow_names, self.job_sizes = [], set(), []
@@ -42,9 +42,6 @@ class Replica(HonestSite):
             finish_job(job, values)
 
         self.application.finish_job = record_job
-
-    def get_load_ratio(self, name):
-        return self.load_ratio
 
     def is_replica_slow(self, name):
         return name in self.slow_names
@@ -149,15 +146,18 @@ def create_call(request_count, statistic_count=1):
     return SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
 
 
-def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=(), load_ratio=0.5):
-    """Return how many of 400 calls each replica gets. Each replica runs one call at a time."""
+def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=(), burst_count=0):
+    """Return how many of 400 calls each replica gets. Each replica runs one call at a time.
+
+    The first `burst_count` calls arrive together with the next one.
+    """
     group = Replica()
-    group.slow_names, group.load_ratio = slow_names, load_ratio
+    group.slow_names = slow_names
     delegator = delegation.Delegator(group, b"nonce")
     call = create_call(request_count)
     counts, idle_times_ms, end_times_ms = Counter(), Counter(), {}
     for index in range(400):
-        now_ms, call_id = index * interval_ms, index.to_bytes(2)
+        now_ms, call_id = max(index - burst_count, 0) * interval_ms, index.to_bytes(2)
         for other_id, end_ms in sorted(end_times_ms.items(), key=itemgetter(1)):
             if end_ms <= now_ms:
                 delegator.finish_call(other_id, end_times_ms.pop(other_id))
@@ -179,13 +179,18 @@ def test_leader_keeps_single_requests_that_do_not_overlap():
 
 
 @pytest.mark.parametrize("fast_name", Replica.peer_names)
-def test_calls_go_to_the_fastest_replica_before_any_queue_forms(fast_name):
-    counts = count_calls(lambda name, _: 20 if name == fast_name else 90, 100)
+def test_calls_go_to_the_fastest_replica_once_a_burst_has_measured_it(fast_name):
+    counts = count_calls(lambda name, _: 20 if name == fast_name else 90, 100, burst_count=2)
     assert counts[fast_name] > 320
 
 
-def test_follower_with_more_load_than_the_leader_is_not_tried():
-    assert count_calls(lambda *_: 200, 400, load_ratio=1.2) == {"leader": 400}
+def test_unmeasured_follower_is_not_tried_without_a_backlog():
+    assert count_calls(lambda *_: 200, 400) == {"leader": 400}
+
+
+def test_slower_follower_is_not_tried_again_without_a_backlog():
+    counts = count_calls(lambda name, _: 100 if name == "leader" else 390, 400, burst_count=2)
+    assert counts == {"leader": 398, "first": 1, "second": 1}
 
 
 def test_overload_is_divided_in_proportion_to_speed():
@@ -199,9 +204,22 @@ def test_simultaneous_calls_are_divided_without_a_measurement():
     assert min(count_calls(lambda *_: 50, 0).values()) >= 133
 
 
-def test_calls_return_to_a_leader_that_has_recovered():
-    counts = count_calls(lambda name, now_ms: 90 if name == "leader" and now_ms < 4000 else 10, 200)
-    assert 250 < counts["leader"] < 390
+@pytest.mark.parametrize("recovery_ms", [4000, 8000, 16_000])
+def test_calls_return_to_a_leader_that_has_recovered(recovery_ms):
+    """A follower's estimate is at least 30 ms. The leader's mean is then at most 30 + 0.4 * 60 ms.
+
+    That decays to 30 ms within 20 s * ln(54 / 30) = 11.8 s of the last slow call's end.
+    """
+    follower_times_ms = []
+
+    def get_duration_ms(name, now_ms):
+        if name != "leader":
+            follower_times_ms.append(now_ms)
+        return 90 if name == "leader" and now_ms < recovery_ms else 10
+
+    count_calls(get_duration_ms, 100, burst_count=2)
+    assert len(follower_times_ms) > 10
+    assert max(follower_times_ms) < recovery_ms + 90 + 11_800
 
 
 def test_follower_that_consensus_finds_slow_gets_no_call():
@@ -264,11 +282,12 @@ def test_heavy_backlog_postpones_only_a_heavy_repeat_and_for_a_bounded_time(
     group.slow_names = set(group.peer_names)
     for index in range(60):
         delegate_test_call(index.to_bytes(), MAX_LIGHT_STATISTICS + 1)
-    for call_id in (b"finished 1", b"finished 2", b"finished 3"):
-        delegate_test_call(call_id, 1)
-        delegator.finish_call(call_id, 100)  # Makes the followers faster for a light call too.
+    for call_id in (light_ids := (b"light 1", b"light 2")):
+        delegate_test_call(call_id, 1)  # A backlog, so that the next light call is delegated too.
     group.slow_names = set()
     delegate_test_call(b"blocked", statistic_count)
+    for call_id in light_ids:
+        delegator.finish_call(call_id, 100)
     delegator.cancel_late_delegations(timeout_ms - delegation.RECHECK_INTERVAL_MS)
     assert b"blocked" not in local_ids
     delegator.cancel_late_delegations(timeout_ms)

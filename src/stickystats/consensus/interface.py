@@ -59,9 +59,6 @@ class Group(Protocol):
         On the leader, this is also true of a recovering follower.
         """
 
-    def get_load_ratio(self, name: str) -> float:
-        """Return how many times longer work would take at replica `name`, by recent CPU load."""
-
     def request_probes(self) -> None:
         """Update `is_replica_slow` sooner than usual, because a replica answers late."""
 

@@ -158,9 +158,6 @@ class Replica(Generic[A]):
         unusable = (raft.slow_names, raft.disconnected_names, self.comparison.diverged_names)
         return is_recovering or any(name in names for names in unusable)
 
-    def get_load_ratio(self, name: str) -> float:
-        return self.selection.get_load_ratio(name)
-
     def request_probes(self) -> None:
         self.selection.probes.request_urgent_probe()
 

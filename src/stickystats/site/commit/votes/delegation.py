@@ -5,8 +5,9 @@ how long each replica's calls take. A follower returns a draft of every entry th
 refuse. The leader plans the other requests itself, and the whole call if the follower is slow.
 
 Draws are deterministic and the ledger decides each vote, so the outcome is the same either way.
-A measured duration includes the scan's random delay, as the coordinator's wait does, so the choice
-reveals no more about a patient (P9). See journal/site-balancing.md.
+The choice reads the request, the start and finish times of calls, and `is_replica_slow`. Those
+times include the scan's random delay. CPU load excludes it, so no estimate may use CPU load (P9).
+`is_replica_slow` does follow it, by the threshold for leadership. See journal/site-balancing.md.
 """
 
 import math
@@ -62,11 +63,11 @@ class _CallQueue:
     _mean_duration_ms: float = 0.0
     _measured_ms: float = -math.inf
 
-    def estimate_duration_ms(self, now_ms: float, min_duration_ms: float = 0) -> float:
-        """Return how long one more call would take."""
+    def estimate_duration_ms(self, now_ms: float, prior_ms: float = 0) -> float:
+        """Return how long one more call would take. An unused mean decays towards `prior_ms`."""
         age_ms = now_ms - next(iter(self.start_times_ms.values()), now_ms)
-        duration_ms = max(self.get_mean_duration_ms(now_ms), age_ms, min_duration_ms)
-        return (len(self.start_times_ms) + 1) * max(duration_ms, MIN_DURATION_MS)
+        duration_ms = max(self.get_mean_duration_ms(now_ms, prior_ms), age_ms, MIN_DURATION_MS)
+        return (len(self.start_times_ms) + 1) * duration_ms
 
     def finish_call(self, call_id: bytes, now_ms: float) -> None:
         duration_ms = min(now_ms - self.start_times_ms.pop(call_id), TIMEOUT_MS)
@@ -74,8 +75,9 @@ class _CallQueue:
         self._mean_duration_ms = mean_ms + SMOOTHING_WEIGHT * (duration_ms - mean_ms)
         self._measured_ms = now_ms
 
-    def get_mean_duration_ms(self, now_ms: float) -> float:
-        return self._mean_duration_ms * math.exp((self._measured_ms - now_ms) / DECAY_TIME_MS)
+    def get_mean_duration_ms(self, now_ms: float, prior_ms: float = 0) -> float:
+        weight = math.exp((self._measured_ms - now_ms) / DECAY_TIME_MS)
+        return prior_ms + weight * (self._mean_duration_ms - prior_ms)
 
 
 class Delegator:
@@ -155,15 +157,14 @@ class Delegator:
         )
 
     def _choose_follower(self, queues: dict[str | None, _CallQueue], now_ms: float) -> str | None:
-        # A release waits for its slowest site, so none may try a follower that is probably slower.
+        # A release waits for its slowest site, so only a backlog tries an unmeasured follower.
         own_ms = queues[None].get_mean_duration_ms(now_ms)
         durations_ms: dict[str | None, float] = {}
         for name, queue in queues.items():
             if name is None:
                 durations_ms[name] = queue.estimate_duration_ms(now_ms)
             elif not self._group.is_replica_slow(name):
-                min_ms = own_ms * self._group.get_load_ratio(name)
-                durations_ms[name] = queue.estimate_duration_ms(now_ms, min_ms) + DELEGATION_COST_MS
+                durations_ms[name] = queue.estimate_duration_ms(now_ms, own_ms) + DELEGATION_COST_MS
         follower = min(durations_ms, key=durations_ms.__getitem__)
         queues[follower] = queues.pop(follower)  # The least recently used wins a tie.
         return follower
