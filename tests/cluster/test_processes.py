@@ -7,11 +7,12 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from stickystats.cluster.monitoring.status import list_nodes
-from stickystats.cluster.node import get_node_pid
+from stickystats.cluster.node import get_node_command, get_node_pid
 from stickystats.cluster.processes import remove_witnesses, stop_cluster
 from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.demo.synthetic import SCHEMA_PATH
@@ -121,8 +122,11 @@ def test_node_run_excludes_a_second_process_and_stops_on_sigterm(directory):
         try:
             wait_until(lambda: get_statuses(directory)["site-01-r1"]["state"] == "leader")
             result = run_command("node", "run", config_path, check=False)
+            command_line = Path(f"/proc/{process.pid}/cmdline").read_text()
         finally:
             process.terminate()
+    # Only this entry point puts the heap in huge pages.
+    assert command_line.split("\0")[:-1] == get_node_command(config_path)
     assert (
         result.stderr == f"error: replica site-01-r1 is already running, with pid {process.pid}\n"
     )
