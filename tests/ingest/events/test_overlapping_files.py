@@ -118,6 +118,7 @@ def test_files_may_repeat_their_own_events_and_share_some_days(tmp_path):
         ("labs-000000000000.csv", "labs-000000000001.csv"),
         ("labs_20240105_000.csv", "labs_20240105_001.csv"),
         ("labs_part1_20240105.csv", "labs_part2_20240106.csv"),
+        ("part-0.csv", "part-2000000.csv"),
         ("data_9.csv", "data_10.csv"),
         ("data_0_0_0.csv", "data_0_1_0.csv"),
         ("0000_part_00.csv", "0001_part_00.csv"),

@@ -25,9 +25,10 @@ EXPORT_FIELD = "#export"  # As uint32: the index of the export's first source.
 MINUTE_FIELD = "#minute"  # As uint16: the start's minute of the day, or 0 without a time.
 
 _INDEX = r"(?:0|[1-9]\d{0,2})"  # Neither a year nor a padded month or day.
+_YEAR_AND_MONTH = r"20\d\d(?:0[1-9]|1[0-2]|[-_.](?:0[1-9]|1[0-2])(?!\d))"
 # As in `part1`, DuckDB's `data_0`, PyArrow's `UUID-0` and `2-of-4`.
 _LABELED_NUMBER = re.compile(
-    r"(?:part|chunk|shard|^[0-9a-f]{32}-)[-_. (]*(?:00\d+|\d{1,5})(?!\d)"
+    rf"(?:part|chunk|shard|^[0-9a-f]{{32}}-)[-_. (]*(?!{_YEAR_AND_MONTH})\d+"
     rf"(?:(?:_{_INDEX})+(?![-_.]?\d))?"
     rf"|^data_(?:\d{{1,3}}|{_INDEX}(?:_{_INDEX})+)(?![-_.]?\d)|\d+-of-\d+"
 )
