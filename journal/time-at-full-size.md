@@ -32,20 +32,20 @@ phases are those of light releases, which are 95% of all.
 | Served, a second | 14 | 99 | 268; 6% were refused with 429 |
 | A release | 237 / 312 | 446 / 1,032 | 4,064 / refused |
 | Against the limit | 1.5 and 1.9 times | 2.8 and 6.5 times | The rate is 3.7 times below |
-| Prepare: half of the sites have answered | 73 / 96 | 109 / 165 | 295 / 724 |
-| 90% | 105 / 118 | 143 / 331 | 991 / 2,041 |
-| The last | 112 / 151 | 204 / 673 | 2,447 / 6,024 |
-| Any site: validation, queue, scan and delay; its log write | 18; 4 | 28; 6 | 178; 26 |
-| The last site: the same | 23; 4 | 108; 19 | 1,493; 559 |
-| Logging the votes | 4 / 10 | 5 / 18 | 20 / 105 |
-| Commit: half; 90%; the last | 57; 88; 91 | 80; 107; 118 | 216; 456; 774 |
+| Prepare: half of the sites have answered | 73 / 97 | 109 / 165 | 295 / 725 |
+| 90% | 105 / 117 | 143 / 331 | 997 / 2,042 |
+| The last | 112 / 145 | 204 / 674 | 2,452 / 6,027 |
+| Any site: validation, queue, scan and delay; its log write | 18; 4 | 28; 6 | 177; 26 |
+| The last site: the same | 23; 4 | 108; 19 | 1,511; 562 |
+| Logging the votes | 4 / 11 | 5 / 18 | 20 / 105 |
+| Commit: half; 90%; the last | 57; 88; 91 | 80; 107; 117 | 216; 475; 813 |
 | Assembly | 4 / 13 | 14 / 61 | 73 / 441 |
-| The rest, by subtraction of medians: HTTP, admission, wait for a batch, the document's write | 24 | 72 | 410 |
+| The rest, by subtraction of medians: HTTP, admission, wait for a batch, the document's write | 24 | 72 | 392 |
 | Site machines, %: computing; taken by the hypervisor; idle | 14–31; 0–15; 56–86 | 27–57; 0–32; 28–70 | 51–92; 0–22; 8–42 |
 | Their disks busy, %; they send, Mbit/s | 7–18; 5–10 | 11–25; 16–34 | 9–19; 52–97 |
-| Sites' CPU time per release, ms: event loops; other threads; tunnels | 623; 232; 103 | 135; 130; 19 | 50; 104; 5 |
+| Sites' CPU time per release, ms: event loops; other threads; tunnels | 634; 238; 104 | 137; 132; 19 | 50; 104; 5 |
 | The coordinator's leader, cores; it sends, Mbit/s | 0.48; 20 | 0.63; 41 | 1.05; 98 |
-| Rounds of prepares with a resend; site leaders that moved | 0%; 0 | 16%; 5 | 72%; 8 |
+| Rounds of prepares with a resend; site leaders that moved | 0%; 0 | 16%; 5 | 71%; 8 |
 
 A second run at 14 a second gave 246 / 340. Before the restart, 300 a second gave 872 / 1,896, and 200 gave 620 / 1,836.
 
@@ -55,7 +55,7 @@ with 7 leaders, one that lost 32% of its time, and the slowest. At 300, 68% came
 
 **What they waited for.** At 14 a second, for round trips and the delay for codes: scan kernels were 6% of a site machine's
 busy time, and the interpreter 45%. From 100 a second, for a core: on the busiest machine, event loops stood in the run queue
-1.1 to 2.6 times as long as they ran, behind other replicas' scans. That makes a log write of 4 ms take 559. Near saturation,
+1.1 to 2.6 times as long as they ran, behind other replicas' scans. That makes a log write of 4 ms take 562. Near saturation,
 the kernels were 42% of the busy time, and the interpreter 29%.
 
 **Wrong guess:** that comparing replicas still dominates after a restart, as it did on 0.7.0. At 300 a second,
