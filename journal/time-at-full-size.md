@@ -93,3 +93,86 @@ with over 50,000 releases. Each cell is one run of 25 s.
 The gain at 250 a second is from [spreading the scans](site-balancing.md), and hardly from CPU time. The loss at 14 a second
 is one site: during the second version's runs a machine lost 52% of its time to the hypervisor, and every leader left it but
 one. That site answered last in 84% of the prepares. Its log write took 17 ms against 4 elsewhere.
+
+## B: after
+
+A third set of 13 machines, at 41 to 103 ms for the loop. `8c6ef638` ran the first table; later fixes changed how a site chooses the
+replica for a scan. The network had been restarted, and grew from 28,000 to 130,000 releases.
+
+| Offered, a second | 200, for 5 minutes | 300, for 25 s | 900, for 25 s |
+|---|---|---|---|
+| Served, a second | 200 | 284; 2% were refused with 429 | 276; 54% were refused |
+| A release | 632 / 1,428 | 2,409 / refused | Refused |
+| Against the limit | 4.0 and 8.9 times | The rate is 3.5 times below | The same |
+| Prepare: half of the sites have answered | 155 / 307 | 408 / 870 | 1,588 / 3,010 |
+| 90% | 222 / 487 | 688 / 1,294 | 2,811 / 4,270 |
+| The last | 300 / 823 | 1,474 / 2,759 | 3,730 / 5,697 |
+| Any site: work; log write | 69; 12 | 266; 33 | 948; 147 |
+| The last site | 179; 22 | 819; 237 | 2,441; 195 |
+| Commit: half; 90%; the last | 88; 128; 154 | 167; 304; 594 | 233; 303; 645 |
+| Logging the votes; assembly | 5; 43 | 11; 88 | 29; 248 |
+| Site machines, %: computing; taken by the hypervisor; idle | 40–73; 1–25; 20–38 | 43–89; 1–43; 8–24 | 54–88; 1–13; 11–33 |
+| Their disks busy, %; they send, Mbit/s | 13–25; 24–79 | 11–39; 17–129 | 7–15; 25–116 |
+| Sites' CPU time per offered release, ms: loops; other threads | 80; 126 | 51; 116 | |
+| Rounds of prepares with a resend; site leaders that moved | 20%; 36 | 77%; 6 | 78%; 8 |
+
+**Why the last were last.** At 200 a second, 64% of the last answers came from two machines that lost 13 to 14% of their time, too
+little to lose their leaders. At 300, 84% came from the machine that had taken the leaders of a neighbour with 43%.
+Overload cost no goodput and caused no error but 429. The coordinator's leadership moved once in it, off a machine that lost 33%.
+
+**Dead machines,** at 200 a second: no error, and a p99 of 3.7 to 4.8 s. The coordinator had a new leader within 0.4 s of the
+partition's scheduled time. The rest was not traced. Two thirds of a zone's capacity is about 190 a second, so a site machine's
+death is an overload.
+
+### Against 0.7.0
+
+The versions restarted alternately on those machines, each with its own network. Cells are runs of 22 to 25 s.
+
+| | 14 a second | 200 a second |
+|---|---|---|
+| `8c6ef638`, 13,000 to 28,000 saved releases | 244 / 358, 253 / 414, 256 / 511 | 505 / 816, 534 / 940, 731 / 1,348 |
+| 0.7.0, as many | 239 / 315, 294 / 640 | 938 / 1,805, 1,378 / 2,854 |
+| `0d14d983`, about 130,000 | 244 / 349, 268 / 414, 276 / 407 | 590 / 1,005, 726 / 1,281, 803 / 2,939 |
+| 0.7.0, under 25,000 | 303 / 484, 274 / 389, 278 / 388 | 1,095 / 2,080, 1,374 / 3,238, 2,326 / 6,958 |
+| The last two rows: sites' loops per release, ms | 572–631; 625–714 | 69–79; 85–95 |
+| Their other threads | 421–440; 272–324 | 127–138; 115–130 |
+
+At 200 a second, p50 and p99 halve, at equal CPU time in all: the gain is in where and when the work is done. At 14 there is no
+difference beyond the spread. The other threads' extra time there was not traced; the scan of the keys after a restart
+is one cause to rule out, since only that network had a long history. The 1,000 sites ran on other machines during the first two rows.
+
+In the first run of `0d14d983` at 14 a second, the medians of a prepare were 76, 109 and 117 ms for half of the sites, 90% and
+the last, and those of a commit 59, 90 and 93. The last site worked for 27 ms and wrote for 5, and site machines idled 59 to 79%.
+
+@FIRST@
+
+## C: 1,000 sites, after
+
+`8c6ef638`, on 45 other machines, of which several lost 30 to 69% of their time. No request failed, and the values were right.
+
+| Offered, a second | 2 | 25 | 50 | 100 |
+|---|---|---|---|---|
+| A release | 650 / 1,283 | 1,009 / 1,878 | 3,506 / 9,564 | 7,149 / 12,652; 78 a second were served |
+| Prepare, medians: half; 90%; the last | 122; 175; 306 | 166; 237; 395 | 282; 404; 1,716 | 591; 888; 3,693 |
+| Commit | 101; 143; 208 | 120; 173; 279 | 190; 317; 1,107 | 361; 562; 1,421 |
+| Logging the votes; assembly | 11; 52 | 12; 69 | 27; 161 | 90; 281 |
+| Site leaders that moved | 195 | 129 | 243 | 137 |
+
+The machines differ from the first run's, so the better figures at 2 and 25 a second are no proof of a gain. Leaders still move
+5 to 10 times a second. At 50, 73% of the last answers came from two machines of one triple, two of whose three machines lost
+38 to 55% of their time: no replica of those sites was fast.
+
+## What stands in the way
+
+- **At 14 a second, p50.** Above the 160 ms of round trips are about 23 ms of the sites' work, mostly the delay for codes, which
+  [cannot shrink](scan-batches.md) without leaking; five replicated writes of 4 to 6 ms; and about 25 ms of fan-out, assembly and HTTP.
+  Each of [22 wake-ups per site](wakeup-cost.md) finds cold caches. The target of 200 ms leaves 40 for all of them.
+- **At 14 a second, p99.** It follows the hypervisor, since a release waits for the slowest of nine machines in both rounds.
+- **The rate.** 500 a second with the machines 70% busy allows 100 ms of the sites' CPU time per release. They use 170, of which the
+  scan kernels are 75 to 85, [bound by instructions](scan-batches.md), and the interpreter 50, with no function above 3.3%. This work cut that
+  by under 10%. The next step is a native ledger and log path, or fewer postings per code list; neither is a small change.
+- **1,000 sites.** At 2 releases a second, the 3,000 replicas' loops already use 62 of 312 cores, and the hypervisor takes more the more often a
+  machine wakes. With 77 replicas on a machine, the run measures the machines more than the protocol.
+
+Mistakes of method: a wait that ended early stopped 0.7.0 during one of its runs, so that series was repeated on later code. One
+site's publication on 0.7.0 failed once for a cause that was not recorded, and passed when repeated.
