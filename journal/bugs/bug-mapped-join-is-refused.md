@@ -9,3 +9,6 @@ Found by an independent tester (a model). `ON mrn = coalesce(new_id, patient)` w
 **Cost.** As in 0.7.0, a join on `coalesce` of two columns is checked only through `references`.
 
 **Test.** `test_query_can_map_the_format_with_a_crosswalk`.
+
+**Undone, so this bug is open.** That fix let the key of a full join, `coalesce(v.patient, l.patient)`, match nothing in silence,
+as an independent tester (a model) showed. A refusal is better than a wrong count. The test is marked as expected to fail.

@@ -14,3 +14,6 @@ still ignores times, since a correction can shift them.
 **Left.** A file is still refused if most of its events are on patients' days that another file has, as in a short last chunk.
 
 **Test.** `test_equal_events_at_different_times_are_no_overlap`.
+
+**Undone, so this bug is open.** That fix let an overlap count twice if one export had another time zone, or noon as a placeholder,
+as an independent tester (a model) showed. A refusal is better than a wrong count. The test is marked as expected to fail.

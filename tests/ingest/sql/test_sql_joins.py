@@ -89,6 +89,18 @@ def test_query_can_convert_the_format_itself(tmp_path, prefix, join):
     assert load_query(tmp_path, sql, create_files("00"), INPUTS) == [1, 1]
 
 
+def test_join_on_the_key_of_a_full_join_is_refused(tmp_path):
+    joins = (
+        "visits a FULL JOIN visits b ON a.patient = b.patient "
+        "JOIN person ON mrn = coalesce(a.patient, b.patient, c.old_id)"
+    )
+    inputs = INPUTS + format_table("crosswalk", old_id=IDENTIFIER)
+    files = create_files("00") | {"crosswalk.csv": "old_id\n001\n"}
+    with pytest.raises(LoadError, match="format"):
+        load_query(tmp_path, f"{SELECT} crosswalk c, {joins} GROUP BY ALL", files, inputs)
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="every branch must have the key's format")
 @pytest.mark.parametrize(
     "expression",
     [

@@ -22,7 +22,6 @@ from stickystats.store.parallel import map_in_order
 from stickystats.store.skipped_files import remove_format_suffixes
 
 EXPORT_FIELD = "#export"  # As uint32: the index of the export's first source.
-MINUTE_FIELD = "#minute"  # As uint16: the start's minute of the day, or 0 without a time.
 
 _INDEX = r"(?:0|[1-9]\d{0,2})"  # Neither a year nor a padded month or day.
 _YEAR_AND_MONTH = r"20\d\d(?:0[1-9]|1[0-2]|[-_.](?:0[1-9]|1[0-2])(?!\d))"
@@ -69,18 +68,16 @@ def describe_overlap(
     table_name: str, sources: Sequence[Source], files: PartitionFiles, options: LoadOptions
 ) -> str | None:
     """Return an error message if two exports share an event, or most patients and starts of one."""
-    counts = np.zeros((5, len(sources)), np.int64)
-    others = np.zeros((3, len(sources)), np.int64)
+    counts = np.zeros((3, len(sources)), np.int64)
+    others = np.zeros((2, len(sources)), np.int64)
     for partition_counts, partition_others in map_in_order(
         lambda index: _count_matches(files.read_records(index), len(sources)),
         range(len(files.record_counts)),
         count_threads(files.list_sort_sizes_bytes(), options),
     ):
         counts += partition_counts
-        others = np.where(partition_counts[2:], partition_others, others)
-    event_counts, timed_counts, start_counts, equal_counts, equal_time_counts = counts
-    if timed_counts[equal_counts > 0].all():  # A copy without times matches at any time.
-        equal_counts, others[1] = equal_time_counts, others[2]
+        others = np.where(partition_counts[1:], partition_others, others)
+    event_counts, start_counts, equal_counts = counts
     is_copy = (start_counts >= MIN_SHARED_COUNT) & (2 * start_counts > event_counts)
     if equal_counts.any():
         index = int(equal_counts.argmax())
@@ -99,18 +96,14 @@ def describe_overlap(
 
 
 def _count_matches(records: Array, source_count: int) -> tuple[Array, Array]:
-    """Count each export's events, those with a time, and three kinds of matches in other exports.
+    """Count each export's events, those whose start another has, and those that another has.
 
-    A match has the same start, the same values, or the same values and time. For each kind, also
-    return one such other export.
+    For the last two counts, also return one such other export.
     """
-    exports = records[EXPORT_FIELD]
-    timed_exports = exports[records[MINUTE_FIELD] > 0]
-    counts = [np.bincount(it, minlength=source_count) for it in (exports, timed_exports)]
-    others = np.zeros((3, source_count), np.int64)
-    value_names = [it for it in records.dtype.names or () if it not in (EXPORT_FIELD, MINUTE_FIELD)]
-    name_lists = [[POSITION_FIELD, "start"], value_names, [*value_names, MINUTE_FIELD]]
-    for index, names in enumerate(name_lists):
+    counts = [np.bincount(records[EXPORT_FIELD], minlength=source_count)]
+    others = np.zeros((2, source_count), np.int64)
+    all_names = [name for name in records.dtype.names or () if name != EXPORT_FIELD]
+    for index, names in enumerate([[POSITION_FIELD, "start"], all_names]):
         records, other_exports = _select_shared_records(records, names)
         counts.append(np.bincount(records[EXPORT_FIELD], minlength=source_count))
         others[index, records[EXPORT_FIELD]] = other_exports

@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
-from numpy.typing import DTypeLike
 
 from stickystats.ingest.events.ends import (
     DURATION_COLUMN,
@@ -22,7 +21,6 @@ from stickystats.ingest.events.ends import (
 )
 from stickystats.ingest.events.overlapping_files import (
     EXPORT_FIELD,
-    MINUTE_FIELD,
     assign_exports,
     describe_overlap,
 )
@@ -57,7 +55,6 @@ from stickystats.store.parallel import interleave_iterators, map_in_order
 
 MEMORY_BYTES_PER_READER = 512 << 20
 THREADS_PER_PARQUET_READER = 4
-_MICROSECONDS_PER_MINUTE = 60_000_000
 
 FrequentValues = Mapping[str, list[str] | None]  # By column. None stands for all that may be rare.
 _Normalizer = ScalarNormalizer | CodeNormalizer
@@ -102,12 +99,12 @@ class TableReader:
         self._id_fields = [] if self.visit_columns is None else [ID_FIELD]
         if self._id_fields and UNCODED_FIELD in sources[0].column_names:
             self._id_fields.append(UNCODED_FIELD)
-        fields: list[tuple[str, DTypeLike]] = [
+        fields = [
             (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it)) for it in columns
         ]
         id_fields = [(name, np.int64) for name in self._id_fields]
         self._exports = {} if options.is_rebinding else assign_exports(sources)
-        fields += [(EXPORT_FIELD, np.uint32), (MINUTE_FIELD, np.uint16)] if self._exports else []
+        fields += [(EXPORT_FIELD, np.uint32)] if self._exports else []
         dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields])
         self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
         # A dropped event's visit keeps its rank, and a dropped visit gives its code to its events.
@@ -258,12 +255,8 @@ class TableReader:
         if len(columns) <= len(self._columns):
             return result
         columns |= {name: batch.table[name].to_numpy() for name in self._id_fields}
-        read_minutes = partial(_read_start_minutes, task, batch, is_valid)
         if self._exports:
             columns[EXPORT_FIELD] = np.full(result.row_count, self._exports[task.source], np.uint32)
-            columns[MINUTE_FIELD] = np.zeros(result.row_count, np.uint16)
-            if valid_count := np.count_nonzero(is_valid):
-                columns[MINUTE_FIELD][is_valid] = read_minutes(np.arange(valid_count))
         if not is_valid.all():
             if self._id_fields and self._options.invalid_events == "drop":
                 rows = np.flatnonzero(~is_valid & (columns[self._schema.key] != NO_POSITION))
@@ -274,8 +267,9 @@ class TableReader:
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)
-        values = {it: columns[it] for it in columns if it not in (EXPORT_FIELD, MINUTE_FIELD)}
-        self._sketches.add_events(task.source, positions, values, read_minutes)
+        read_times = partial(_read_start_times, task, batch, is_valid)
+        values = {name: array for name, array in columns.items() if name != EXPORT_FIELD}
+        self._sketches.add_events(task.source, positions, values, read_times)
         result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
         return result
 
@@ -322,8 +316,8 @@ class TableReader:
             self.rare_counts += Counter({name: count})
 
 
-def _read_start_minutes(task: _Task, batch: SourceBatch, is_valid: Array, rows: Array) -> Array:
-    """Return the minute of the day, or 0, of each of `rows` among the valid events."""
+def _read_start_times(task: _Task, batch: SourceBatch, is_valid: Array, rows: Array) -> Array:
+    """Return the time of day in microseconds, or 0, of each of `rows` among the valid events."""
     array = batch.table[task.source.time_column or task.headers["start"]]
     values = array.take(np.flatnonzero(is_valid).take(rows)).combine_chunks()
-    return split_time_array(values, frozenset())[1] // _MICROSECONDS_PER_MINUTE
+    return split_time_array(values, frozenset())[1]

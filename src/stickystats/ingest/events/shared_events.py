@@ -28,6 +28,7 @@ MAX_UNIQUE_SHARE = 0.1
 _MAX_HASH = np.uint64(2**64 - 1)
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _HALF_BITS = np.uint64(32)
+_MICROSECONDS_PER_MINUTE = 60_000_000
 # `minutes` is the sum of the occurrences' times of day, which is 0 in a file of dates.
 _ENTRY_DTYPE = np.dtype([("hash", np.uint64), ("count", np.int64), ("minutes", np.int64)])
 
@@ -44,9 +45,9 @@ class EventSketches:
         source: Source,
         positions: Array,
         columns: Mapping[str, Array],
-        read_minutes: Callable[[Array], Array],
+        read_times_us: Callable[[Array], Array],
     ) -> None:
-        """`columns` has normalised values. `read_minutes` maps row indexes to times of day."""
+        """`columns` has normalised values. `read_times_us` maps row indexes to times of day."""
         if len(self._entries) == 1:
             return
         # The patient and the start decide the high bits, so few rows need their other columns.
@@ -62,7 +63,7 @@ class EventSketches:
             return
         entries = np.ones(len(rows), _ENTRY_DTYPE)
         entries["hash"] = hashes[is_sampled]
-        entries["minutes"] = read_minutes(rows)
+        entries["minutes"] = read_times_us(rows) // _MICROSECONDS_PER_MINUTE
         with self._lock:
             entries = np.concatenate([self._entries[source], entries])
             self._entries[source] = _merge_entries(entries)[0][:SKETCH_SIZE].copy()

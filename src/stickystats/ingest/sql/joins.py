@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import Any, NamedTuple
 
 import duckdb
@@ -205,8 +206,8 @@ def _get_origins(node: _Node, scopes: _Scopes) -> _Origins:
         return tuple(node[_RESULT_KEY][0])
     operands = [it for it in _list_result_operands(node) if it and it["class"] != "CONSTANT"]
     origins = [_get_origins(it, scopes) for it in operands]
-    # A computed branch, or another column, can replace the values whose format differs.
-    return origins[0] if len(set(map(frozenset, origins))) == 1 else ()
+    # A computed branch can convert the values whose format differs.
+    return tuple(dict.fromkeys(chain(*origins))) if all(origins) else ()
 
 
 def _list_result_operands(node: _Node) -> list[_Node]:
