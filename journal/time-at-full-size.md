@@ -177,3 +177,12 @@ The machines differ from the first run's, so the better figures at 2 and 25 a se
 
 Mistakes of method: a wait that ended early stopped 0.7.0 during one of its runs, so that series was repeated on later code. One
 site's publication on 0.7.0 failed once for a cause that was not recorded, and passed when repeated.
+
+## D: faults at the limit
+
+Written before the machines were borrowed. One machine cannot lose its unsynced writes or its link while the others stay busy,
+and it saturates at half of this rate.
+
+| Question | Smallest cluster |
+|---|---|
+| With 1,500-byte packets, does a backlog drain without an error while a machine is dead? Does a power failure of every machine under load lose a release? After a coordinator's rollback at 40 sites, does every document return, and how long do the repair and `cluster reconcile` take? | The reference network |
