@@ -218,6 +218,24 @@ def test_forbidden_column_refuses_an_equality_and_an_order(network, client, wher
         update_policy(network, "site-01", "--allow", "labs.flag")
 
 
+def test_forbidden_column_refuses_thinned_events(tmp_path):
+    (schema_path := tmp_path / "clinical.toml").write_text(f'excess_events = "thin"\n{SCHEMA_TEXT}')
+    options = {"replica_count": 1, "coordinator_count": 1}
+    with (
+        start_network(tmp_path / "network", schema_path=schema_path, **options) as network,
+        network.create_client(timeout_s=60) as client,
+    ):
+        for site in network.sites:
+            sources, options = write_patients(tmp_path / site, SCHEMA, PATIENTS[site])
+            directory = network.directory / site
+            steward.publish_snapshot(directory, "clinical", "s1", sources, None, options)
+        client.count("clinical", where="exists(drugs)", rho="0.01")
+        update_policy(network, "site-01", "--forbid", "labs.code")
+        with pytest.raises(Refused, match=r"forbids column labs\.code"):
+            client.count("clinical", where="count(drugs) > 1", rho="0.01")
+        client.count("clinical", where="exists(periods) AND smoker", rho="0.01")
+
+
 def test_atlas_cohort_and_its_import_give_one_release(network, client, tmp_path):
     release = client.count("omop", cohort=ATLAS_DEFINITION, **EXACT)
     assert release.pooled.estimate == 2 * 6

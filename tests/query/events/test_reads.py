@@ -124,11 +124,43 @@ def test_output_is_independent_of_every_other_column(seed):
     assert counts[True] > 500 and counts[False] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="thinning selects a patient's events by their codes")
-def test_thinned_dates_are_independent_of_a_code_column():
-    schema = replace(SCHEMA, tables=(SCHEMA.find_table("labs"),), max_events=4)
-    masks = [
-        thin_events(schema, {"labs": np.rec.fromarrays([range(8), codes], names="start,code")})
-        for codes in ([0] * 8, [0, 0, 0, 1, 1, 0, 0, 0])
-    ]
-    assert masks[0]["labs"].tolist() == masks[1]["labs"].tolist()
+def list_thinned_dates(schema, records):
+    """Return the dates of the `labs` that thinning keeps. `records` has each table's codes."""
+    tables = {
+        name: np.rec.fromarrays([range(len(codes)), codes], names="start,code")
+        for name, codes in records.items()
+    }
+    return np.flatnonzero(thin_events(schema, tables)["labs"]).tolist()
+
+
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [
+        ("labs.code", {"labs": [0, 0, 0, 1, 1, 0, 0, 0]}),
+        ("drugs.code", {"drugs": [0, 1, 2, 3]}),
+        ("drugs", {"drugs": []}),
+    ],
+)
+def test_thinned_dates_depend_on_every_event_column(name, changes):
+    labs = SCHEMA.find_table("labs")
+    schema = replace(SCHEMA, tables=(labs, replace(labs, name="drugs")), max_events=6)
+    records = {"labs": [0] * 8, "drugs": [0] * 4}
+    assert list_thinned_dates(schema, records) != list_thinned_dates(schema, records | changes)
+    graph = encode_text("count(labs)")
+    assert name in find_form_reads(graph, replace(schema, excess_events="thin")).order_columns
+    assert not find_form_reads(graph, schema).order_columns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="max_events covers all tables")
+def test_added_table_keeps_the_thinned_events():
+    labs = SCHEMA.find_table("labs")
+    schema = replace(SCHEMA, tables=(labs,), max_events=6)
+    extended = replace(schema, tables=(labs, replace(labs, name="drugs")))
+    expected = list_thinned_dates(schema, {"labs": [0] * 8})
+    assert list_thinned_dates(extended, {"labs": [0] * 8, "drugs": [0]}) == expected
+
+
+@pytest.mark.parametrize("text", ["count(periods)", "birth_year + 1"])
+def test_thinning_does_not_affect_periods_or_patients(text):
+    schema = replace(SCHEMA, excess_events="thin")
+    assert not find_form_reads(encode_text(text), schema).order_columns

@@ -24,7 +24,7 @@ class Reads(NamedTuple):
     """Each name is a patients' column, an event table with its dates, or "table.column"."""
 
     columns: frozenset[str]  # A snapshot must have these.
-    # These only break ties in `first` and `last`. One that a snapshot lacks breaks no tie.
+    # These only break ties in `first` and `last`, or affect thinning. A snapshot may lack them.
     order_columns: frozenset[str] = _NO_NAMES
 
 
@@ -75,7 +75,22 @@ def find_form_reads(graph: bytes, schema: Schema) -> Reads:
         for source in operands if isinstance(operation, ops.Union) else operands[:1]:
             read_names[source] |= names
             order_names[source] |= ordering
+    order_columns.update(_iterate_thinning_inputs(schema, columns))
     return Reads(frozenset(columns), frozenset(order_columns - columns))
+
+
+def _iterate_thinning_inputs(schema: Schema, columns: set[str]) -> Iterator[str]:
+    """Yield the names that decide which events of the tables in `columns` a load has kept.
+
+    Thinning keeps every observation period, and selects the other events of all tables together.
+    """
+    tables = [table for table in schema.tables if table.name != schema.observation_periods]
+    if schema.excess_events == "thin" and any(table.name in columns for table in tables):
+        yield from (table.name for table in schema.tables)
+        for table in tables:
+            yield from (
+                f"{table.name}.{it.name}" for it in table.columns if it.name not in DATE_COLUMNS
+            )
 
 
 def iterate_code_tests(graph: bytes, schema: Schema) -> Iterator[tuple[Column, SetExpression]]:
