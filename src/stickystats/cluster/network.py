@@ -37,6 +37,7 @@ from stickystats.coordinator.state.registry.overview import (
 )
 from stickystats.coordinator.state.registry.sites import check_site_name
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
+from stickystats.coordinator.state.signing_key import SIGNING_SECRET_BYTES
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
@@ -63,7 +64,7 @@ MAX_INVITATION_LIFETIME = timedelta(days=90)
 class NewCoordinator(NamedTuple):
     authority: bytes
     site_addresses: dict[str, str]
-    genesis: list[commands.Command]
+    genesis: list[commands.GenesisItem]
 
 
 def init_network(
@@ -86,13 +87,15 @@ def init_network(
 def create_coordinator(
     directory: Path, placement: Placement, replica_count: int, client_config_path: Path
 ) -> NewCoordinator:
-    """Create the coordinator's directory, whose genesis has the first administrator."""
+    """Create the coordinator's directory, with its signing secret and first administrator."""
     replicas = placement.place_coordinators(replica_count)
     authority = create_coordinator_directory(directory, replicas, has_api_tls=placement.has_hosts)
     token = create_token()
     token_hash = hash_token(token)
     administrator = commands.CreateAnalyst(ADMINISTRATOR_NAME, token_hash, is_administrator=True)
-    write_genesis(directory, [administrator])
+    secret = commands.GenesisSecret(secrets.token_bytes(SIGNING_SECRET_BYTES))
+    genesis: list[commands.GenesisItem] = [secret, administrator]
+    write_genesis(directory, genesis)
     scheme = "https" if placement.has_hosts else "http"
     client_config = {
         "urls": [f"{scheme}://{addresses.api}" for addresses in replicas.values()],
@@ -104,7 +107,7 @@ def create_coordinator(
         client_config["ca_file"] = str(authority_path)
     write_private_file(client_config_path, tomli_w.dumps(client_config).encode())
     site_addresses = {name: addresses.site for name, addresses in replicas.items()}
-    return NewCoordinator(authority, site_addresses, [administrator])
+    return NewCoordinator(authority, site_addresses, genesis)
 
 
 def build_dataset_command(

@@ -31,7 +31,7 @@ class SiteChecks:
         if (
             position is not None
             and self._positions.reveals_rollback(position)
-            and self._signer.is_position_authentic(position)
+            and self._signer.is_position_authentic(link.name, position)
         ):
             if link.take_log_credit(0, now_ms):
                 self._propose(StartEpoch(position))
@@ -56,7 +56,9 @@ class SiteChecks:
             for request in (state.requests.values() if has_view and proofs else ())
             if not request.is_decided
             and (decision := proofs.get(request.attempt))
-            and self._signer.is_decision_authentic(request.attempt, request.release_id, decision)
+            and self._signer.is_decision_authentic(
+                link.name, request.attempt, request.release_id, decision
+            )
         )
         reported_ids = status.lost_revocation_ids
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()

@@ -479,6 +479,15 @@ class Call(Message, frozen=True):
     token_hash: bytes | None = None  # If set, it must be active when the call takes effect.
 
 
+class GenesisSecret(Message, frozen=True, tag=341):
+    """In a genesis file from version 0.8.0 on, and never in the log; see `commit.signatures`."""
+
+    secret: bytes
+
+
+GenesisItem = Command | GenesisSecret
+
+
 class Genesis(Message, frozen=True, tag=1):
     commands: tuple[Command, ...]
     rules_version: int = 0  # See `CoordinatorState`.
@@ -633,6 +642,12 @@ class AdoptRules(Message, frozen=True, tag=130):
     rules_version: int  # See `CoordinatorState`.
 
 
+class AdoptSigningKey(Message, frozen=True, tag=340):
+    """See `recovery.key_adoption`. Only the first one takes effect."""
+
+    secret: bytes
+
+
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
@@ -668,10 +683,12 @@ AnyEntry = (
     | ConfirmView
     | RecordGroupVersion
     | AdoptRules
+    | AdoptSigningKey
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts
 )
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode
-decode_genesis = msgspec.msgpack.Decoder(tuple[Command, ...]).decode
+decode_commands = msgspec.msgpack.Decoder(tuple[Command, ...]).decode
+decode_genesis = msgspec.msgpack.Decoder(tuple[GenesisItem, ...]).decode
