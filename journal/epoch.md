@@ -16,7 +16,7 @@ Sites store two facts that only the coordinator can sign: its log position, and 
 | Question | Options | Choice |
 |---|---|---|
 | The hash chain | A hash and a record per entry, as at a site. One per leader, with an entry count. | Per leader. Raft orders one leader's entries, and every rollback brings a new leader. Per entry would add 3 records to a release at low load, and hash every document. Not built. |
-| The key | A random key in the log. A new key file. A key derived from the genesis. | The genesis. Disks from before the upgrade lack the other two, so they would take every true position for a forgery. The price: a site that has the first administrator's first token can forge both signatures. |
+| The key | A random key in the log. A new key file. A key derived from the genesis. | The genesis. Disks from before the upgrade lack the other two, so they would take every true position for a forgery. The price: a site that has the first administrator's first token can forge both signatures. [Version 0.8.0 ends that](signing-key.md). |
 | When a site overwrites its position | At a higher count. At a higher epoch. By compare-and-swap. | Compare-and-swap, across a cold start or an epoch. A new log can outgrow the lost one before the site reports, and two restores of one backup get the same epoch at first. |
 | A plain reboot | An epoch. Only a fence. | A fence. An epoch would abort requests at every power failure. Without a fence, a delayed commit could follow a site's report. |
 | The error | 503 everywhere. 409 everywhere. | 503 to the POST, and 409 `rolled_back` to a poll. A client repeats whichever call got 503, and a repeated GET starts nothing. |
