@@ -15,6 +15,7 @@ from stickystats.protocol.messages import (
     CallId,
     Decision,
     Digest,
+    LastCancellationIds,
     Message,
     Name,
     Number,
@@ -143,6 +144,12 @@ class RepeatReleases(Message, frozen=True, tag=8):
     is_poll: bool = False  # If set, a vote that the site's leader has logged is not repeated.
 
 
+class ListCancellations(Message, frozen=True, tag=310):
+    """Returns each `Cancellation` that the site has logged after the coordinator's `last_ids`."""
+
+    last_ids: LastCancellationIds
+
+
 Query = (
     ListDatasets
     | ReadSchema
@@ -152,6 +159,7 @@ Query = (
     | ReadCommits
     | SealReleases
     | RepeatReleases
+    | ListCancellations
 )
 
 decode_query = msgspec.msgpack.Decoder(Query).decode

@@ -149,8 +149,8 @@ class Coordinator:
 
     def is_sequence_logged(self, sites: Iterable[str], log_sequence: int) -> bool:
         """Return whether one of `sites` would reveal the loss of the entry at `log_sequence`."""
-        fence_id, links = self.machine.state.fence_id, map(self.get_link, sites)
-        return any(it.fence_id == fence_id and it.log_sequence >= log_sequence for it in links)
+        links = map(self.get_link, sites)
+        return any(self._site_checks.is_sequence_logged(link, log_sequence) for link in links)
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
@@ -561,6 +561,7 @@ class Coordinator:
                     open_attempts=None if is_fenced else get_sparse_floor().open_numbers,
                     protocol_version=self._group.protocol_version,
                     leader_nonce=link.leader_nonce,
+                    cancellations=self._site_checks.sign_unlogged_cancellations(link),
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, self._encode_message(acknowledgement, link)))

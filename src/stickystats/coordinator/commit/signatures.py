@@ -21,6 +21,7 @@ from stickystats.coordinator.state.model import Dataset
 from stickystats.coordinator.state.signing_key import KEYED_HASH_BYTES, TAG_BYTES
 from stickystats.protocol.messages import (
     SHORT_DIGEST_BYTES,
+    Cancellation,
     ChargedStatistics,
     Decision,
     LogPosition,
@@ -102,6 +103,14 @@ class Signer:
         accepts_genesis_key = self._accepts_genesis_key(site)
         accepts_genesis_key |= self._is_unsettled_before_key(attempt, release_id)
         return self._verify_fields(fields, decision.signature, accepts_genesis_key)
+
+    def sign_cancellation(self, cancellation: Cancellation) -> Cancellation:
+        signature = self._sign_fields("cancellation", *astuple(cancellation)[:-1])
+        return replace(cancellation, signature=signature)
+
+    def is_cancellation_authentic(self, cancellation: Cancellation) -> bool:
+        expected = self.sign_cancellation(cancellation)
+        return hmac.compare_digest(cancellation.signature, expected.signature)
 
     def sign_payers(
         self, site: str, dataset: Dataset, entry: ChargedStatistics, decision: Decision

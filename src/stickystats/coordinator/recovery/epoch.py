@@ -83,6 +83,7 @@ def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> Non
         sweep.last_sequence = machine.state.last_request_sequence
         for request in machine.admission.queue.advance_sweep(sweep, name, only_waiting=False):
             if not request.is_decided:
+                machine.admission.cancellations.apply_recovered_cancellations(request)
                 machine.admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
         if sweep.is_finished:
             dataset.epoch_sweep = None

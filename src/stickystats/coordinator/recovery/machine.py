@@ -3,6 +3,7 @@
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.recovery import cold_start, epoch, key_adoption, suspension
 from stickystats.coordinator.recovery.positions import LogPositions
+from stickystats.coordinator.recovery.repair.cancellations import recover_cancellations
 from stickystats.coordinator.recovery.repair.entries import (
     copy_releases,
     finish_repair,
@@ -104,6 +105,8 @@ class RecoveryMachine(CoordinatorMachine):
             case commands.CopyReleases():
                 copy_releases(self, command)
                 self._activate_held_rosters()
+            case commands.RecoverCancellations():
+                recover_cancellations(self, command)
             case commands.FinishRepair():
                 finish_repair(self.state, command)
                 self._retry_after_report()

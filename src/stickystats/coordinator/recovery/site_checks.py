@@ -7,7 +7,13 @@ from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery.machine import RecoveryMachine
 from stickystats.coordinator.state.commands import AnyEntry, ConfirmSite, StartEpoch
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
-from stickystats.protocol.messages import LogPosition, Status, encode
+from stickystats.protocol.messages import (
+    Cancellation,
+    LogPosition,
+    Status,
+    encode,
+    list_later_cancellations,
+)
 
 
 class SiteChecks:
@@ -42,6 +48,25 @@ class SiteChecks:
     def get_replaced_position(self, link: Link) -> LogPosition | None:
         position = link.tested_position
         return position if position and position.fence_id != self._state.fence_id else None
+
+    def is_sequence_logged(self, link: Link, log_sequence: int) -> bool:
+        """Return whether the site has that position, and every cancellation before it."""
+        if link.fence_id != self._state.fence_id or link.log_sequence < log_sequence:
+            return False
+        return all(item.log_sequence >= log_sequence for item in self._list_unlogged(link))
+
+    def sign_unlogged_cancellations(self, link: Link) -> tuple[Cancellation, ...]:
+        """Return none before the site's repair, because they could evict the lost ones there."""
+        state, unlogged = self._state, self._list_unlogged(link)
+        if not unlogged or state.needs_report(link.name) or state.needs_repair(link.name):
+            return ()
+        return tuple(map(self._signer.sign_cancellation, unlogged))
+
+    def _list_unlogged(self, link: Link) -> list[Cancellation]:
+        if not self._state.cancellations or link.protocol_version < 8:
+            return []
+        datasets, last_ids = self._state.sites[link.name].datasets, link.last_cancellation_ids
+        return list_later_cancellations(self._state.cancellations, datasets, last_ids)
 
     def confirm_site(self, link: Link, status: Status, now_ms: float) -> None:
         """Log the report that a cold start or an epoch awaits, once the site is fenced."""

@@ -38,7 +38,7 @@ _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
 _EQUAL_ROSTERS, _EARLIER_SITE_COUNTS, _MIXED_COUNTS = b"E", b"M", b"m"
-_ABORTED_KEYS = b"F"
+_ABORTED_KEYS, _CANCELLATION = b"F", b"x"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
 _ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
@@ -505,6 +505,12 @@ class Archive:
 
     def put_aborted_key_groups(self, release_id: bytes, groups: list[tuple[int, str]]) -> None:
         self._records.put(_ABORTED_KEYS + release_id, encode(groups))
+
+    def has_cancellation(self, cancellation_id: bytes) -> bool:
+        return self._records.get(_CANCELLATION + cancellation_id) is not None
+
+    def put_cancellation(self, cancellation_id: bytes) -> None:
+        self._records.put(_CANCELLATION + cancellation_id, b"")
 
     def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
         """Record released `key_groups` for `rebind_key_groups`."""

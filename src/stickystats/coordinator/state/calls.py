@@ -49,6 +49,11 @@ def apply_call(
     return outcome
 
 
+def refuse_call(records: Records, call_id: bytes, refusal: Refusal) -> None:
+    """Make `refusal` the outcome of every further copy of the call."""
+    records.put(CALL_PREFIX + call_id, encode(_AppliedCall(0, b"", refusal, None)))
+
+
 def _get_token_command(command: Command) -> SetToken | None:
     if isinstance(command, CreateAnalyst):
         return SetToken(command.name, command.token_hash, command.token_expires_ms)

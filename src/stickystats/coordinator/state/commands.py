@@ -9,6 +9,7 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.library import ItemKind
 from stickystats.protocol.messages import (
+    Cancellation,
     Decision,
     EarlierPayer,
     LogPosition,
@@ -401,6 +402,12 @@ class FinishRepair(Message, frozen=True, tag=49):
     failures: Since8[tuple[tuple[str, str], ...]] = ()  # As its `repair_failures`; "" removes one.
 
 
+class RecoverCancellations(Message, frozen=True, tag=310):
+    """Sites have reported these, and the leader has verified their signatures."""
+
+    cancellations: tuple[Cancellation, ...]
+
+
 class RecoveredRelease(Message, frozen=True):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
@@ -460,6 +467,7 @@ Command = (
     | RecoverRoster
     | CopyReleases
     | FinishRepair
+    | RecoverCancellations
     | RecoverReleases
     | FinishRecovery
     | InviteSite

@@ -245,7 +245,11 @@ class CoordinatorMachine:
                     self.registry.analysts.check_token(call.token_hash, self.state.time_ms)
             except Refused as error:
                 return Outcome(refusal=error.refusal)
-            return self._apply_command(command)
+            outcome = self._apply_command(command)
+            request = self.state.requests.get(outcome.release_id)
+            if request and isinstance(command, commands.Admit) and self.state.rules_version >= 3:
+                request.delivery.add_call_ids(command.analyst, (call.call_id,))
+            return outcome
 
         def is_aborted(release_id: bytes) -> bool:
             """A client retries a retryable refusal with the same call."""

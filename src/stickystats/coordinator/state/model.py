@@ -19,7 +19,13 @@ from stickystats.coordinator.state.signing_key import SigningKey
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.legacy_state import FormerlyInline
-from stickystats.protocol.messages import DatasetView, Position, Refusal, Restriction
+from stickystats.protocol.messages import (
+    CancellationLists,
+    DatasetView,
+    Position,
+    Refusal,
+    Restriction,
+)
 from stickystats.protocol.roster import Member
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 
@@ -287,6 +293,8 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
             name for name in self.delivery.deferred_cancellations if name not in analysts
         )
         self.delivery.key_groups = self.delivery.key_groups + other.delivery.key_groups
+        for analyst, call_ids in other.delivery.call_ids.items():
+            self.delivery.add_call_ids(analyst, call_ids)
         self.form.has_margin |= other.form.has_margin
         self.delivery.personal_refusals = (
             self.delivery.personal_refusals | other.delivery.personal_refusals
@@ -349,6 +357,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
     revocation_sweeps: dict[str, Sweep] = {}  # By analyst; see `admission.cancellation`.
+    cancellations: Since8[CancellationLists] = {}  # See `recovery.repair.cancellations`.
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback of version 0.6.0 lost.
     last_unrecorded_attempt: int = 0

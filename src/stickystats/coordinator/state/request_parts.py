@@ -7,7 +7,7 @@ import msgspec
 from msgspec import field
 
 from stickystats.protocol.added_fields import Since8
-from stickystats.protocol.messages import EarlierPayer, Refusal
+from stickystats.protocol.messages import MAX_CANCELLED_CALLS, EarlierPayer, Refusal
 
 
 class RequestForm(msgspec.Struct, forbid_unknown_fields=True):
@@ -47,6 +47,11 @@ class Delivery(msgspec.Struct, forbid_unknown_fields=True):
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `admission.refusals`.
     deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
     successor_id: Since8[bytes] = b""  # Of a recovered release, to which the abort redirects.
+    call_ids: Since8[dict[str, tuple[bytes, ...]]] = {}  # By analyst, for a `Cancellation`.
+
+    def add_call_ids(self, analyst: str, call_ids: tuple[bytes, ...]) -> None:
+        merged_ids = tuple(dict.fromkeys(self.call_ids.get(analyst, ()) + call_ids))
+        self.call_ids = self.call_ids | {analyst: merged_ids[-MAX_CANCELLED_CALLS:]}
 
 
 class Senders(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

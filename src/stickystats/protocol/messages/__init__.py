@@ -13,6 +13,7 @@ import zstandard
 from stickystats.protocol.added_fields import find_layout, omit_added_fields
 from stickystats.protocol.messages.calls import *  # noqa: F403
 from stickystats.protocol.messages.calls import Call, CallBody, Reply
+from stickystats.protocol.messages.cancellations import *  # noqa: F403
 from stickystats.protocol.messages.fields import *  # noqa: F403
 from stickystats.protocol.messages.fields import MAX_BODY_BYTES, NetworkSnapshot
 from stickystats.protocol.messages.history import *  # noqa: F403

@@ -6,6 +6,7 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import Since8
+from stickystats.protocol.messages.cancellations import Cancellation, LastCancellationIds
 from stickystats.protocol.messages.fields import (
     Amount,
     CallId,
@@ -135,6 +136,7 @@ class Status(Message, frozen=True, tag=2):
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
     package_version: Name = ""  # Of the site's leader. For display only.
     blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
+    last_cancellation_ids: Since8[LastCancellationIds] = msgspec.field(default_factory=dict)
 
 
 class SparseFloor(Message, frozen=True):
@@ -168,3 +170,4 @@ class Acknowledgement(Message, frozen=True, tag=2):
     open_attempts: tuple[Number, ...] | None = None
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
     leader_nonce: Since8[LeaderNonce] = b""  # Of the `Status` that it answers.
+    cancellations: Since8[tuple[Cancellation, ...]] = ()  # After its `last_cancellation_ids`.

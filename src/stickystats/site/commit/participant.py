@@ -232,6 +232,8 @@ class Participant:
         self._deliver_history_pages(self.reporter)
         if entry := self.reporter.take_position_entry(self.machine, self._get_time_ms()):
             self._propose(entry)
+        if saved := self.reporter.take_cancellation_entry(self._get_time_ms()):
+            self._propose(saved)
         self._save_revocations(message.revocation_ids)
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:

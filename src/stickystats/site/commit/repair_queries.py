@@ -24,6 +24,7 @@ from stickystats.protocol.messages import (
     SignedPayers,
     decode_network_snapshot,
     encode,
+    list_later_cancellations,
 )
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
 from stickystats.protocol.seal import SiteValues
@@ -93,6 +94,9 @@ class HistoryReader:
                 return self._seal_releases(query.releases)
             case recovery.RepeatReleases():
                 return self._repeat_releases(query)
+            case recovery.ListCancellations(last_ids):
+                lists = self._machine.state.cancellations
+                return list_later_cancellations(lists, lists, last_ids)
 
     def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
         """Only a logged vote ends a repeat, so a new leader starts the unfinished ones again."""

@@ -10,14 +10,16 @@ from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import (
     Acknowledgement,
     BlockReason,
+    Cancellation,
     DatasetOffer,
     Decision,
     Status,
+    get_last_cancellation_ids,
 )
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
 from stickystats.site.state.audit import decode_audit_event
-from stickystats.site.state.commands import RecordLogPosition
+from stickystats.site.state.commands import RecordLogPosition, SaveCancellations
 from stickystats.site.state.machine import SiteMachine
 from stickystats.versions import PACKAGE_VERSION
 
@@ -40,6 +42,7 @@ class Reporter:
         self._incomplete_offers: dict[str, DatasetOffer] | None = None
         self._lost_revocation_ids: tuple[bytes, ...] = ()
         self._proposed_entry: RecordLogPosition | None = None
+        self._proposed_cancellations: tuple[Cancellation, ...] = ()
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
@@ -100,6 +103,7 @@ class Reporter:
             protocol_version=self._group.protocol_version,
             package_version=PACKAGE_VERSION,
             blocked_datasets=dict(blocked_datasets),
+            last_cancellation_ids=get_last_cancellation_ids(state.cancellations),
         )
 
     def receive(
@@ -141,6 +145,13 @@ class Reporter:
             return None
         self._proposed_entry = entry
         return replace(entry, time_ms=time_ms)
+
+    def take_cancellation_entry(self, time_ms: int) -> SaveCancellations | None:
+        """Return the cancellations of the latest acknowledgement, once."""
+        assert self.acknowledgement is not None
+        received = self.acknowledgement.cancellations if self._group.protocol_version >= 8 else ()
+        proposed, self._proposed_cancellations = self._proposed_cancellations, received
+        return SaveCancellations(time_ms, received) if received not in ((), proposed) else None
 
     def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, Decision] | None:
         """Return `None` until the fence is logged, since a delayed commit could still follow."""

@@ -8,6 +8,7 @@ import zstandard
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
+    Cancellation,
     DatasetView,
     Decision,
     LogPosition,
@@ -371,9 +372,14 @@ class SaveRevocations(Entry, frozen=True, tag=40):
     revocation_ids: tuple[bytes, ...]
 
 
+class SaveCancellations(Entry, frozen=True, tag=310):
+    cancellations: tuple[Cancellation, ...]
+
+
 AnyEntry = (
     Genesis
     | SaveRevocations
+    | SaveCancellations
     | AdoptRules
     | StewardAction
     | AttemptBatch

@@ -7,7 +7,14 @@ from msgspec.structs import replace
 from stickystats.consensus.interface import Records
 from stickystats.privacy.noise import get_key_check_value
 from stickystats.protocol.keys import SiteKeys
-from stickystats.protocol.messages import MAX_REVOCATION_IDS, DatasetView, LogPosition, SiteEvent
+from stickystats.protocol.messages import (
+    MAX_REVOCATION_IDS,
+    Cancellation,
+    DatasetView,
+    LogPosition,
+    SiteEvent,
+    append_cancellations,
+)
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
@@ -84,6 +91,8 @@ class SiteMachine:
             case commands.SaveRevocations():
                 revocation_ids = dict.fromkeys([*state.revocation_ids, *entry.revocation_ids])
                 state.revocation_ids = list(revocation_ids)[-MAX_REVOCATION_IDS:]
+            case commands.SaveCancellations():
+                self._save_cancellations(entry.cancellations)
             case commands.RecordRestore():
                 self.administration.restoration.record_restore(entry)
             case commands.RecordColdStart() if state.key_check_value:
@@ -157,6 +166,12 @@ class SiteMachine:
             if position and position.epoch != (previous.epoch if previous else 0):
                 self.ledger.doubts.start_epoch(open_attempts)
         return True
+
+    def _save_cancellations(self, cancellations: Iterable[Cancellation]) -> None:
+        lists, datasets = self.state.cancellations, self.state.datasets
+        known_ids = {item.cancellation_id for items in lists.values() for item in items}
+        new = [item for item in cancellations if item.cancellation_id not in known_ids]
+        append_cancellations(lists, (item for item in new if item.dataset in datasets))
 
     def _check_noise_key(self) -> None:
         if self.state.key_check_value not in (b"", self.key_check_value):

@@ -9,6 +9,7 @@ import msgspec
 from stickystats.privacy.amounts import Unit, format_amount
 from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
+    CancellationLists,
     DatasetView,
     LogPosition,
     NumberRanges,
@@ -258,6 +259,7 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     )
     # Those that were open at an epoch while the site was stopped, for a `Resume` from before it.
     epoch_attempts: Since8[tuple[int, ...] | None] = None
+    cancellations: Since8[CancellationLists] = {}  # Kept like `revocation_ids`.
 
     def is_fenced(
         self, position: LogPosition | None, replaced_position: LogPosition | None = None

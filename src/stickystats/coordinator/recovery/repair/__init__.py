@@ -11,6 +11,7 @@ It changes no roster and adds no redirect. What the sites know of those becomes 
     successors  finds the attempts that a lost drop superseded, which get no document
     charges     converts them to log entries
     releases    reassembles their documents, and logs those entries
+    cancellations  reads the cancellations that the log lacks, and applies their entry
     entries     applies the entries of releases, and records which sites are repaired
     registry    applies the entries of datasets, schemas, rosters and network snapshots
     status      what a closed or outdated dataset waits for

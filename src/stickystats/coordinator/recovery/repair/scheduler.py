@@ -5,6 +5,7 @@ import math
 from dataclasses import dataclass
 
 from stickystats.consensus.interface import Peer
+from stickystats.coordinator.recovery.repair.cancellations import copy_cancellations
 from stickystats.coordinator.recovery.repair.datasets import copy_datasets
 from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
 from stickystats.coordinator.recovery.repair.run import (
@@ -164,6 +165,7 @@ class RepairScheduler:
             yield from copy_datasets(run, sites)
             copier = ReleaseCopier(run)
             yield from copier.copy_releases(sites, ready_sites)
+            yield from copy_cancellations(run, sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
             failures = copier.list_changed_failures()
             if not set(finished_sites).isdisjoint(self._due_sites):

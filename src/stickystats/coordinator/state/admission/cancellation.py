@@ -5,9 +5,10 @@ withdrawn, and the remaining requesters get a new one once every site has acknow
 
 While a gate is closed, lost entries can have decided the release. A cancellation is then refused,
 and a revocation's sweep pauses. Up to `rules_version` 2, both were *deferred* until the decision.
+One that a repair has recovered is deferred until the epoch's sweep, for the same reason.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -18,7 +19,13 @@ from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
-from stickystats.protocol.messages import Refusal
+from stickystats.protocol.messages import (
+    SHORT_DIGEST_BYTES,
+    Cancellation,
+    Refusal,
+    append_cancellations,
+)
+from stickystats.query.identity import hash_fields
 
 CANCELLED_REFUSAL = Refusal(
     "cancelled", "the request was cancelled at no cost; it can be sent again"
@@ -79,7 +86,10 @@ class Cancellations:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         if isinstance(request, RefusedRelease):
             if request.refusal.code == "unavailable" and self._state.rules_version >= 3:
-                self._cancel_aborted_request(release_id, request, analyst)
+                is_administrator = self._state.analysts[analyst].is_administrator
+                self._cancel_aborted_request(release_id, request, analyst, is_administrator)
+                names = [name for name in request.requesters if is_administrator or name == analyst]
+                self._record_cancellations(request.dataset, release_id, names, {})
             return
         if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
             raise Refused("already_decided", DECIDED_DETAIL)
@@ -93,6 +103,31 @@ class Cancellations:
             raise Refused("unavailable", DEFERRED_DETAIL)
         if self._state.rules_version >= 3:
             self._release_keys(request, [analyst])  # Also after a personal refusal.
+            call_ids = request.delivery.call_ids
+            self._record_cancellations(request.dataset, release_id, sorted(analysts), call_ids)
+
+    def recover_cancellation(self, cancellation: Cancellation, aborted_refusal: Refusal) -> None:
+        """Repeat a lost cancellation. The release's other lost requesters get `aborted_refusal`."""
+        release_id, analyst = cancellation.release_id, cancellation.analyst
+        self._append_cancellation(cancellation)
+        if (request := self._state.requests.get(release_id)) is not None:
+            if self._state.datasets[request.dataset].is_open:
+                return  # The request was admitted or decided since the epoch.
+            with self._queue.update_request(request):
+                self._defer_cancellations(request, [analyst])
+            return
+        release = self._archive.get_release(release_id) or RefusedRelease(aborted_refusal)
+        if isinstance(release, RefusedRelease) and release.refusal.code == "unavailable":
+            requesters = tuple(dict.fromkeys([*release.requesters, analyst]))
+            release = replace(release, requesters=requesters, dataset=cancellation.dataset)
+            self._cancel_aborted_request(release_id, release, analyst, is_administrator=False)
+
+    def apply_recovered_cancellations(self, request: Request) -> None:
+        """Call when every member has reported, and so the undecided `request` must be aborted."""
+        if self._state.rules_version >= 3 and (names := request.delivery.deferred_cancellations):
+            with self._queue.update_request(request):
+                request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
+                self._remove_requesters(request, names)
 
     def assign_key_group(self, request: Request, analyst: str) -> int:
         """Return the group for a key of `analyst`, which that analyst's cancellation releases."""
@@ -133,11 +168,28 @@ class Cancellations:
         if analysts := {*request.delivery.deferred_cancellations, *self._state.revocation_sweeps}:
             self._cancel_requesters(request, analysts)
 
+    def _record_cancellations(
+        self,
+        dataset: str,
+        release_id: bytes,
+        analysts: list[str],
+        call_ids: Mapping[str, tuple[bytes, ...]],
+    ) -> None:
+        position = (self._state.log_chain_hash, self._state.log_sequence.to_bytes(8))
+        for analyst in analysts:
+            digest = hash_fields("cancellation", *position, analyst.encode())
+            fields = (dataset, release_id, analyst, call_ids.get(analyst, ()))
+            self._append_cancellation(Cancellation(digest[:SHORT_DIGEST_BYTES], 0, *fields))
+
+    def _append_cancellation(self, cancellation: Cancellation) -> None:
+        self._archive.put_cancellation(cancellation.cancellation_id)
+        cancellation = replace(cancellation, log_sequence=self._state.log_sequence, signature=b"")
+        append_cancellations(self._state.cancellations, [cancellation])
+
     def _cancel_aborted_request(
-        self, release_id: bytes, release: RefusedRelease, analyst: str
+        self, release_id: bytes, release: RefusedRelease, analyst: str, is_administrator: bool
     ) -> None:
         """After a retryable refusal, keys stay bound and a copy of the call starts it again."""
-        is_administrator = self._state.analysts[analyst].is_administrator
         if is_administrator:
             self._archive.put_refusal(release_id, replace(release, refusal=CANCELLED_REFUSAL))
         elif analyst in release.requesters:
@@ -165,8 +217,7 @@ class Cancellations:
         dataset = self._state.datasets[request.dataset]
         with self._queue.update_request(request):
             if self._must_defer(request):
-                deferred_names = dict.fromkeys([*request.delivery.deferred_cancellations, *names])
-                request.delivery.deferred_cancellations = tuple(deferred_names)
+                self._defer_cancellations(request, names)
                 return False
             request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
             self._remove_requesters(request, analysts)
@@ -174,6 +225,10 @@ class Cancellations:
         if request.requesters[0].is_cancelled:
             self._withdraw_request(request, CANCELLED_REFUSAL)
         return True
+
+    def _defer_cancellations(self, request: Request, names: list[str]) -> None:
+        deferred_names = dict.fromkeys([*request.delivery.deferred_cancellations, *names])
+        request.delivery.deferred_cancellations = tuple(deferred_names)
 
     def _must_defer(self, request: Request) -> bool:
         if self._state.rules_version >= 3:  # Only for votes that were logged as the gate closed.

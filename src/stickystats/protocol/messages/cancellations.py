@@ -1,0 +1,52 @@
+"""The cancellations that sites keep for the coordinator, in case a rollback loses them."""
+
+from collections.abc import Iterable, Mapping
+from itertools import takewhile
+from typing import Annotated
+
+import msgspec
+
+from stickystats.protocol.messages.fields import CallId, Digest, Message, Name, Number, ShortDigest
+
+MAX_CANCELLATIONS = 4096  # The coordinator and each site keep this many of the latest, per dataset.
+MAX_CANCELLED_CALLS = 4
+
+
+class Cancellation(Message, frozen=True):
+    """The end of one analyst's request for a release."""
+
+    cancellation_id: ShortDigest
+    log_sequence: Number  # Of the coordinator's position before the entry that recorded it.
+    dataset: Name
+    release_id: Digest
+    analyst: Name
+    # The latest calls that sent the request. A late copy of one must not start it again.
+    call_ids: Annotated[tuple[CallId, ...], msgspec.Meta(max_length=MAX_CANCELLED_CALLS)]
+    signature: ShortDigest = b""  # The coordinator's. It is empty in the coordinator's own state.
+
+
+CancellationLists = dict[str, list[Cancellation]]  # By dataset, oldest first.
+LastCancellationIds = dict[Name, ShortDigest]  # By dataset.
+
+
+def append_cancellations(lists: CancellationLists, cancellations: Iterable[Cancellation]) -> None:
+    for cancellation in cancellations:
+        items = lists.setdefault(cancellation.dataset, [])
+        items.append(cancellation)
+        del items[:-MAX_CANCELLATIONS]
+
+
+def get_last_cancellation_ids(lists: CancellationLists) -> LastCancellationIds:
+    return {name: items[-1].cancellation_id for name, items in lists.items()}
+
+
+def list_later_cancellations(
+    lists: CancellationLists, datasets: Iterable[str], last_ids: Mapping[str, bytes]
+) -> list[Cancellation]:
+    """Return those after each dataset's id in `last_ids`, or all if its list lacks that id."""
+
+    def is_later(item: Cancellation) -> bool:
+        return item.cancellation_id != last_ids.get(item.dataset)
+
+    suffixes = (list(takewhile(is_later, reversed(lists.get(name, ())))) for name in datasets)
+    return [item for suffix in suffixes for item in reversed(suffix)]

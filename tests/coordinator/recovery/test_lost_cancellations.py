@@ -1,0 +1,134 @@
+"""A confirmed cancellation survives a rollback of the coordinator, because a member logs it."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.admission.refusals import select_refusal
+from stickystats.protocol.messages import Prepare
+from tests.coordinator.recovery.test_gate import ABSENT_SITE, FIRST, SECOND, add_pending_request
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, create_admit_command
+from tests.support.repair import create_analysts, finish_repair, get_quota_charges, request_as
+from tests.support.rollbacks import RestorableCoordinator
+
+CALL = commands.Call(bytes(16))
+
+
+@pytest.fixture
+def coordinator():
+    coordinator = RestorableCoordinator()
+    create_analysts(coordinator, "1", "ada", "ben")
+    return coordinator
+
+
+def submit_call(coordinator, query, call=None):
+    outcomes, command = [], create_admit_command("ada", [query], idempotency_key="key")
+    coordinator.application.submit(command, outcomes.append, call)
+    coordinator.flush()
+    coordinator.settle_messages()
+    return outcomes[0]
+
+
+def cancel_release(coordinator, analyst, release_id):
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        coordinator.apply_command(commands.CancelRelease(analyst, release_id))
+
+
+def get_refusal_code(coordinator, release_id, analyst):
+    return select_refusal(coordinator.machine.get_release(release_id), analyst, False).code
+
+
+def test_confirmed_cancellation_is_not_retryable_after_a_rollback(coordinator):
+    release_id = add_pending_request(coordinator)
+    with coordinator.roll_back_on_exit():
+        cancel_release(coordinator, ADMINISTRATOR, release_id)
+    finish_repair(coordinator)
+    assert coordinator.machine.get_release(release_id).refusal.code == "cancelled"
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("is_request_lost", [False, True])
+@pytest.mark.parametrize("canceller", ["ada", ADMINISTRATOR])
+def test_lost_cancellation_stops_polls_and_copies_and_frees_the_key(
+    coordinator, canceller, is_request_lost, is_restore
+):
+    disks = coordinator.copy_disks()
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        release_id = submit_call(coordinator, FIRST, CALL).release_id
+    disks = disks if is_request_lost else coordinator.copy_disks()
+    cancel_release(coordinator, canceller, release_id)
+    for _ in range(2):
+        coordinator.boot_from_disks(disks, is_restore)
+        finish_repair(coordinator)
+        assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+        copy = replace(CALL, copy_number=1)
+        assert submit_call(coordinator, FIRST, copy).refusal.code == "cancelled"
+        assert set(coordinator.get_site_accounts().values()) == {(0, 0)}
+        assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+    assert coordinator.read_document(submit_call(coordinator, SECOND).release_id)
+    assert coordinator.read_document(request_as(coordinator, "ada", FIRST))
+
+
+@pytest.mark.parametrize("is_request_lost", [False, True])
+@pytest.mark.parametrize(("canceller", "other_analyst"), [("ada", "ben"), ("ben", "ada")])
+def test_other_requester_can_retry(coordinator, canceller, other_analyst, is_request_lost):
+    disks = coordinator.copy_disks()
+    release_id = add_pending_request(coordinator, "ada")
+    add_pending_request(coordinator, "ben")
+    disks = disks if is_request_lost else coordinator.copy_disks()
+    cancel_release(coordinator, canceller, release_id)
+    coordinator.boot_from_disks(disks, is_restore=True)
+    finish_repair(coordinator)
+    assert get_refusal_code(coordinator, release_id, canceller) == "cancelled"
+    assert get_refusal_code(coordinator, release_id, other_analyst) == "unavailable"
+    request_as(coordinator, other_analyst, FIRST)
+    assert get_quota_charges(coordinator, canceller, other_analyst) == ["0", "0.1"]
+
+
+def test_release_that_was_requested_again_and_published_is_recovered(coordinator):
+    release_id = add_pending_request(coordinator, "ada")
+    with coordinator.roll_back_on_exit():
+        cancel_release(coordinator, "ada", release_id)
+        document = coordinator.read_document(request_as(coordinator, "ben", FIRST))
+    finish_repair(coordinator)
+    assert document and coordinator.read_document(release_id) == document
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0", "0.1"]
+
+
+def test_cancellation_of_an_aborted_request_survives_a_second_rollback(coordinator):
+    release_id = add_pending_request(coordinator, "ada")
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    with coordinator.roll_back_on_exit():
+        cancel_release(coordinator, "ada", release_id)
+    finish_repair(coordinator)
+    assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_site_cannot_replay_or_forge_a_cancellation(coordinator, is_forged):
+    release_id = add_pending_request(coordinator, "ada")
+    cancel_release(coordinator, "ada", release_id)
+    add_pending_request(coordinator, "ada")
+    cancellations = coordinator.sites[ABSENT_SITE].application.machine.state.cancellations[DATASET]
+    [logged] = cancellations
+    # Without the coordinator's last id, the site reports its whole list.
+    cancellations[:] = [replace(logged, cancellation_id=bytes(16)) if is_forged else logged]
+    coordinator.machine.state.cancellations.clear()
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    assert get_refusal_code(coordinator, release_id, "ada") == "unavailable"
+
+
+def test_position_from_a_call_confirms_no_cancellation(coordinator):
+    release_id = add_pending_request(coordinator, "ada")
+    with pytest.MonkeyPatch.context() as patch:
+        for site in coordinator.sites.values():
+            patch.setattr(site.application.reporter, "take_cancellation_entry", lambda *_: None)
+        cancel_release(coordinator, "ada", release_id)
+        log_sequence = coordinator.machine.state.log_sequence
+        assert coordinator.application.get_link(ABSENT_SITE).log_sequence == log_sequence
+        assert not coordinator.application.is_sequence_logged(SITE_NAMES, log_sequence)
+    finish_repair(coordinator)
+    assert coordinator.application.is_sequence_logged(SITE_NAMES, log_sequence)
