@@ -89,6 +89,9 @@ class LogObserver:
                 self._world.models[command.dataset].abandoned_ids.update(command.release_ids)
             case commands.CancelRelease():
                 self._cancellation_targets.add(command.release_id)
+            case commands.RecoverCancellations():
+                self._counters["cancellation recovered"] += len(command.cancellations)
+                self._cancellation_targets.update(item.release_id for item in command.cancellations)
             case commands.SetToken(token_hash=None):
                 self._cancellation_targets.add(command.name)
             case commands.RecordColdStart():

@@ -373,6 +373,7 @@ PRESETS["keys_with_rollback"] = PRESETS["keys"] | {
     "rollback_targets": ("coordinator",),
     "roster_changes": ("drop",),
 }
+PRESETS["cancellations_with_rollback"] = PRESETS["coordinator_rollback"] | PRESETS["cancellations"]
 PRESETS["library"] = {"has_library": True}
 _ROLLBACK_PAIRS = {
     "coordinator_and_site": ("coordinator", "site"),

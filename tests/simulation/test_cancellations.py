@@ -37,3 +37,7 @@ def test_injected_bug_is_detected(monkeypatch, method_name, replacement, expecte
     seeds = range(MAX_SEARCHED_SEEDS)
     failures = (failure for seed in seeds for failure in run_seeds([seed], "cancellations")[1])
     assert any(expected_message in failure.message for failure in failures)
+
+
+def test_cancellations_are_recovered_after_a_rollback():
+    assert run_passing_seeds(range(20), "cancellations_with_rollback")["cancellation recovered"]
