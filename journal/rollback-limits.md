@@ -52,6 +52,7 @@ Both documents have the same draws of a and b, and nothing is charged twice. A r
 | A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |
 | A former coordinator leader's delayed call charges a rolled-back site. | The site rebooted and receives the messages that were sent then, or it was rolled back and receives the same ones late. The restore records the charge. |
 | Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Sites never receive them, so every surviving byte is the same without them. |
+| A release gets 404 if the backup predates its dataset and the invitation of each of its sites, until one of them is invited again. | The backup is restored after an idle time, or after new sites have published on a new dataset. No site that the backup names has heard of them. The new sites' certificates are as unknown as a stranger's, and those sites can be down. In the first history an unknown id must get 404, since a client resends a lost request only then. |
 | A release is gone if a member never returns, or has lost its draws and its rows. | The document needs that member's values and signature, which no other site receives. |
 
 ## Tests that assert the limits

@@ -15,6 +15,24 @@ accepted any site, but the gate waits only for members. A refusal now records it
 rules version 3 has no dataset, so any roster's member does. Requiring a member of every roster needed no new field, but one dataset's outage would have
 refused the others' repeats. Test: `test_only_a_member_confirms_a_repeated_cancellation`.
 
-**Still open.** A site logs only the position. After the rollback the request reads as aborted, not as cancelled, so a client that still waits sends it
-again and pays, and its keys stay bound. The site would have to log the id, as for a revocation, which needs a new message.
-`test_confirmed_cancellation_is_not_retryable_after_a_rollback` is expected to fail.
+**The request then read as aborted, not as cancelled.** Found by an independent tester (a model). A client that still waited sent it again and paid, and
+its keys stayed bound, because a site logged only the position.
+
+The coordinator now keeps a list of cancellations per dataset, and each acknowledgement gives a site the signed ones that it lacks. The 204 waits for
+those too, since a call can bring a site the position alone. The repair reads the lost ones back (`repair/cancellations.py`). An open request is
+cancelled by the epoch's sweep, once no site can prove a commit. For a request that is lost as well, the repair stores the refusal, because the Python
+client resends after a 404, and refuses late copies of its calls.
+
+| Option | Why not |
+|---|---|
+| Add the ids to the revocations, which needs no new message. | An analyst could evict every revoked token with 16,384 cancellations, and each change sends the whole list. |
+| Name only the calls. | The Python client resends with a new `Call-Id`, so the poll itself must get `cancelled`. |
+| Cancel at once during the repair. | A later history can have decided the attempt, and its proof can be at another site. |
+
+**Cost.** One site entry of about 130 bytes per cancellation, one small record at the coordinator, and up to 4,096 cancellations per dataset in each
+checkpoint. An admission records its call id. Sites learn the name of an analyst who cancels. A rollback that loses more than 4,096 cancellations of a
+dataset repeats only the latest, and a member of 0.7.0 confirms by position alone. If an analyst cancelled, sent the request again, and both are
+lost, a poll gets `cancelled` instead of `rolled_back`.
+
+**Tests.** `tests/coordinator/recovery/test_lost_cancellations.py`, `test_confirmed_cancellation_survives_old_disks` on real processes, and the
+simulator's preset `cancellations_with_rollback`.

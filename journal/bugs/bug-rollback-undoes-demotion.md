@@ -18,7 +18,12 @@ another one. That account is then revoked, and the operator can reset its token.
 - *An id from the identity.* The link can be lost with the demotion.
 - *Revoke the id whenever it changes, as for a token.* A lost replacement of a token would then demote its administrator.
 
-**What remains.** If the token's replacement is lost too, the sites' role id does not match. The account is then revoked, with its
-old role, until an administrator gives it a token. A demotion is lost if the disks roll back before any site has logged its id.
+**A lost replacement hid the demotion.** The id hashed the token, so after a lost replacement the sites' id matched nothing, and the revoked account kept
+its role for its next token. The id now hashes one secret per promotion, which a replacement or a revocation keeps. The upgrade gives one to an
+administrator that is already revoked. The last administrator's id is discarded when a lost demotion revokes it, or every report would revoke its next
+token too.
 
-**Tests.** The last four of `tests/coordinator/state/registry/test_sign_on.py`.
+**What remains.** A demotion is lost if the disks roll back before any site has logged its id. The secret of an administrator that 0.7.0 had revoked
+derives from the other tokens at the upgrade, so it changes if a rollback loses both the upgrade and an earlier change of a token.
+
+**Tests.** The last five of `tests/coordinator/state/registry/test_sign_on.py`.

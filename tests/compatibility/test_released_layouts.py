@@ -32,7 +32,7 @@ def test_new_tags_are_in_the_range_of_version_8():
 
 @pytest.mark.parametrize(
     ("changes", "field_count"),
-    [({}, 5), ({"reopened_attempts": (7,)}, 6), ({"payers": {7: {}}}, 7)],
+    [({}, 5), ({"reopened_attempts": (7,)}, 6), ({"payers": {"site-a": {7: {}}}}, 7)],
 )
 def test_added_fields_are_encoded_only_if_set(changes, field_count):
     call = messages.Abort("patients", (7,), **changes)

@@ -63,7 +63,8 @@ def test_every_encoded_struct_forbids_unknown_fields():
 
 
 def test_message_with_an_unknown_field_is_rejected():
-    fields = msgspec.msgpack.decode(messages.encode(messages.Status(1, True, 0, None)))
+    fields = msgspec.to_builtins(messages.Status(1, True, 0, None), builtin_types=[bytes])
+    assert messages.decode_site_message(messages.encode(fields))
     with pytest.raises(msgspec.ValidationError, match="at most length"):
         messages.decode_site_message(messages.encode([*fields, True]))
 

@@ -15,7 +15,7 @@ from tests.recovery.test_lost_releases import change_roster
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import approve_all
-from tests.support.recovery import save_group, start_ages_network
+from tests.support.recovery import roll_back_group, save_group, start_ages_network
 
 
 @pytest.fixture
@@ -408,6 +408,20 @@ def test_cancellation_is_confirmed_only_once_a_site_has_logged_it(network):
     assert network.call_api("GET", path).json()["code"] == "cancelled"
     processes.start_cluster(network.directory / "site-01")
     wait_until(lambda: network.call_api("DELETE", path).status == 204)
+
+
+@pytest.mark.parametrize("is_request_lost", [False, True])
+def test_confirmed_cancellation_survives_old_disks(network, is_request_lost):
+    processes.stop_cluster(network.directory / "site-02")
+    disks = save_group(network, "coordinator") if is_request_lost else None
+    path = f"/v1/releases/{network.request_release([ages.create_new_count()], 0).json()['id']}"
+    disks = disks or save_group(network, "coordinator")
+    assert network.call_api("DELETE", path).status == 204
+    roll_back_group(network, disks)
+    processes.start_cluster(network.directory / "site-02")
+    wait_until(lambda: network.call_api("GET", path).status in (200, 404, 409))
+    assert network.call_api("GET", path).json()["code"] == "cancelled"
+    assert network.get_budget("site-01")["charged"] == "0"
 
 
 def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_path):

@@ -40,8 +40,11 @@ def test_restore_admits_only_the_confirmed_sites(create_network, tmp_path):
     with restore_coordinator_on_exit(network, tmp_path, "--removed-site", "site-02"):
         pass
     operator, expected = get_operator(network), {"site-01": "connected", "site-02": "removed"}
+    expected["site-03"] = "disconnected"  # The lost entries can have joined it to a new dataset.
     wait_until(
         lambda: {site.name: site.state for site in operator.get_overview().sites} == expected
     )
     with pytest.raises(JoinError):
         init_site(tmp_path / "site-03", invitation, 1, timeout_s=1)
+    operator.remove_site("site-03")
+    assert [site.name for site in operator.get_overview().sites] == ["site-01", "site-02"]

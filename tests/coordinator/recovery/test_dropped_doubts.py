@@ -159,15 +159,7 @@ def test_charge_of_a_cold_start_doubt_costs_its_quota(rollback):
     assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
 
 
-@pytest.mark.parametrize(
-    "is_rolled_back",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="a member's abort names no payers")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_rolled_back", [False, True])
 def test_charge_of_a_members_cold_start_doubt_costs_its_quota(is_rolled_back):
     coordinator = create_rotated_coordinator()
     rebooted_site, restored_site, _ = coordinator.sites.values()

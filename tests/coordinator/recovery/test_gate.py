@@ -4,6 +4,7 @@ import pytest
 
 from stickystats.coordinator.commit.refusals import combine_refusals
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.registry.overview import describe_network
 from stickystats.protocol.messages import REPLACED_ROSTER_REFUSAL, Prepare, Refusal
 from tests.coordinator.recovery.repair.test_releases import SECOND_SCHEMA
 from tests.simulation.direct import SITE_NAMES
@@ -125,6 +126,22 @@ def test_unknown_release_waits_for_no_removed_site(coordinator, is_site_known):
     assert coordinator.submit(commands.RemoveSite(ABSENT_SITE)).refusal is None
     refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, *documents)).refusal
     assert refusal.code == "not_found"
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_unknown_release_waits_for_a_site_that_the_backup_had_only_invited(coordinator, is_expired):
+    expires_ms = 0 if is_expired else 2**60
+    coordinator.apply_command(commands.InviteSite("site-x", b"authority", b"hash", expires_ms))
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    publish_documents(coordinator, [FIRST])
+    command = commands.CancelRelease(ADMINISTRATOR, bytes(32))
+    if not is_expired:
+        refusal = coordinator.submit(command).refusal
+        assert refusal.code == "unavailable" and "site-x" in refusal.detail
+        assert describe_network(coordinator.machine, bool).sites[-1].name == "site-x"
+        coordinator.apply_command(commands.RemoveSite("site-x"))
+    assert coordinator.submit(command).refusal.code == "not_found"
 
 
 def test_request_after_a_lost_drop_names_the_change_to_repeat(coordinator):

@@ -1,6 +1,7 @@
 """Creates the body of each call from the attempts of a batch."""
 
 from collections.abc import Iterator
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -9,6 +10,8 @@ from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.links import Links
 from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.signatures import Signer
+from stickystats.coordinator.state.accounting.payers import is_quota_exempt
+from stickystats.coordinator.state.archive import UnsettledAttempt
 from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
@@ -17,6 +20,7 @@ from stickystats.protocol import messages
 from stickystats.protocol.schema_transfer import get_schema_digest
 
 MAX_NETWORK_DIGESTS = 1024
+MAX_PAYER_BYTES = messages.MAX_BODY_BYTES // 2  # About 140,000 draws, summed over the sites.
 
 
 class CallBuilder:
@@ -82,16 +86,18 @@ class CallBuilder:
                 )
                 attempt.charged_sites, attempt.in_doubt_sites = set(), set()
         dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
+        reopened = [
+            request
+            for request in (attempt.request for attempt in batch)
+            if request.is_decided and request.attempt in self._state.reopened_attempts
+        ]
         return messages.Abort(
             dataset,
             tuple(numbers),
             keeps_charge,
             self._get_floor(dataset, links),
-            tuple(
-                request.attempt
-                for request in (attempt.request for attempt in batch)
-                if request.is_decided and request.attempt in self._state.reopened_attempts
-            ),
+            tuple(request.attempt for request in reopened),
+            self._sign_member_payers(reopened, links),
         )
 
     def create_settlement_aborts(self, site: str) -> Iterator[messages.Abort]:
@@ -101,7 +107,7 @@ class CallBuilder:
                 number: self._sign_settlement_payers(site, abort.dataset, number)
                 for number in abort.reopened_attempts
             }
-            yield replace(abort, payers=payers)
+            yield replace(abort, payers={site: payers} if payers else {})
 
     def create_decision(self, request: Request) -> messages.Decision:
         schemas, release_id = self._state.datasets[request.dataset].schemas, request.release_id
@@ -129,16 +135,40 @@ class CallBuilder:
     def _sign_settlement_payers(
         self, site: str, dataset: str, number: int
     ) -> messages.SignedPayers:
-        state, archive = self._state, self._archive
-        record = archive.get_unsettled_attempt(number)
+        archive = self._archive
+        decision = settlement.create_settlement_decision(archive, self._state.sites[site], number)
+        return self._sign_payers(site, dataset, archive.get_unsettled_attempt(number), decision)
+
+    def _sign_member_payers(
+        self, requests: list[Request], links: Links
+    ) -> dict[str, dict[int, messages.SignedPayers]]:
+        """As for a settlement. All members get one body, so it omits what exceeds its limit."""
+        payers: dict[str, dict[int, messages.SignedPayers]] = {}
+        size_bytes = 0
+        for request in filterfalse(is_quota_exempt, requests):
+            decision = self._machine.admission.ledger.payers.create_decision(request)
+            for link in links:
+                signed = self._sign_payers(link.name, request.dataset, request, decision)
+                size_bytes += len(messages.encode((link.name, signed)))
+                if size_bytes > MAX_PAYER_BYTES:
+                    return payers
+                payers.setdefault(link.name, {})[request.attempt] = signed
+        return payers
+
+    def _sign_payers(
+        self,
+        site: str,
+        dataset: str,
+        attempt: Request | UnsettledAttempt,
+        decision: messages.Decision,
+    ) -> messages.SignedPayers:
         entry = messages.ChargedStatistics(
             dataset,
-            archive.get_network(record.network_snapshot_id).snapshots_by_site[site],
-            record.definitions,
-            restricted_ids=messages.get_restricted_ids(record.restrictions, site),
+            self._archive.get_network(attempt.network_snapshot_id).snapshots_by_site[site],
+            attempt.definitions,
+            restricted_ids=messages.get_restricted_ids(attempt.restrictions, site),
         )
-        decision = settlement.create_settlement_decision(archive, state.sites[site], number)
-        return self._signer.sign_payers(site, state.datasets[dataset], entry, decision)
+        return self._signer.sign_payers(site, self._state.datasets[dataset], entry, decision)
 
     def _get_schema_version(self, request: Request) -> int:
         network = self._archive.get_network(request.network_snapshot_id)

@@ -16,6 +16,13 @@ def record_rollback(state: CoordinatorState) -> None:
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     disable_sign_on(state)
+    if state.rules_version >= 3:  # Lost entries can have joined these sites to a lost dataset.
+        invited_sites = [
+            name
+            for name, item in state.invitations.items()
+            if not item.is_used and item.expires_ms > state.time_ms and name not in state.sites
+        ]
+        state.awaited_sites = sorted({*state.awaited_sites, *invited_sites})
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
     state.offer_version += 1
 

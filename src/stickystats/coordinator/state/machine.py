@@ -33,6 +33,7 @@ from stickystats.coordinator.state.model import (
 )
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.library import Library
+from stickystats.coordinator.state.registry.revocations import assign_role_secrets
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 
@@ -102,6 +103,7 @@ class CoordinatorMachine:
             self._activate_held_rosters()
         if rules_version < 3 <= self.state.rules_version:
             self.state.unindexed_entry_count = self.state.catalogue_size  # For `question_index`.
+            assign_role_secrets(self.state)
         if not (isinstance(entry, commands.Submission) and isinstance(entry.command, _ADMISSIONS)):
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()

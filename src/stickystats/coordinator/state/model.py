@@ -88,7 +88,8 @@ class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     identity: Since8[Identity | None] = None  # See `registry.sign_on`.
     # `quota` and `has_default_quota`, while the provider's groups make this an administrator.
     quota_before_promotion: Since8[tuple[dict[str, QuotaLimit], bool] | None] = None
-    # The session hash of the latest promotion, so that each demotion has another revocation id.
+    # The secret of the role's revocation id: the session hash of the latest promotion, so that each
+    # demotion has another id. Otherwise the hash of the first token, once that is replaced.
     promotion_id: Since8[bytes] = b""
 
 

@@ -76,8 +76,8 @@ class Abort(Message, frozen=True, tag=3):
     floor: Number = 0
     # The decided ones that were open at a cold start: lost entries can have published them.
     reopened_attempts: Since8[tuple[Number, ...]] = ()
-    # By reopened attempt, in a call to one dropped site. It stores them if it charges the attempt.
-    payers: Since8[dict[Number, SignedPayers]] = msgspec.field(default_factory=dict)
+    # By site and reopened attempt. The site stores its own if it charges the attempt.
+    payers: Since8[dict[Name, dict[Number, SignedPayers]]] = msgspec.field(default_factory=dict)
 
 
 CallBody = Prepare | Commit | Abort

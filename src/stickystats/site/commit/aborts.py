@@ -40,7 +40,7 @@ def refuse_evaluated_attempts(
 
 
 def plan_abort(
-    dataset: Dataset, call: Abort, time_ms: int, is_below_floor: bool
+    site: str, dataset: Dataset, call: Abort, time_ms: int, is_below_floor: bool
 ) -> list[AbortAttempt]:
     def needs_entry(number: int) -> bool:
         if (attempt := dataset.attempts.get(number)) is None and not dataset.is_forgotten(number):
@@ -56,7 +56,7 @@ def plan_abort(
             *fields,
             is_below_floor=is_below_floor,
             is_reopened=number in call.reopened_attempts,
-            payers=call.payers.get(number, {}),
+            payers=call.payers.get(site, {}).get(number, {}),
         )
 
     return list(map(create_entry, filter(needs_entry, call.attempts)))

@@ -195,7 +195,8 @@ class Responder:
                 (call.body, call.steps) for call in self._calls.values() if not call.is_proposed
             ]
             pending.steps += refuse_evaluated_attempts(dataset, body, calls, self._planner, time_ms)
-            pending.steps += plan_abort(dataset, body, time_ms, pending.is_below_floor)
+            site = self._machine.name
+            pending.steps += plan_abort(site, dataset, body, time_ms, pending.is_below_floor)
         self._log_call(pending)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:

@@ -189,6 +189,26 @@ def test_lost_demotion_revokes_the_last_administrator(coordinator):
         coordinator.apply_command(commands.RemoveRole(b"first", "s-2", 0))
     analyst = coordinator.machine.state.analysts[name]
     assert analyst.is_administrator and analyst.token_hash is None
+    coordinator.apply_command(commands.SetToken(name, b"reset"))
+    coordinator.boot_from_disks(coordinator.copy_disks())
+    assert coordinator.machine.state.analysts[name].token_hash == b"reset"
+
+
+@pytest.mark.parametrize("saved_token", ["active", "revoked", "revoked_by_version_7"])
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_sites_repeat_a_demotion_after_a_lost_replacement(coordinator, is_restore, saved_token):
+    coordinator.apply_command(commands.CreateAnalyst("bob", b"bob", is_administrator=True))
+    coordinator.apply_command(commands.LinkIdentity("bob", "s-2", b"link"))
+    if saved_token == "revoked_by_version_7":
+        coordinator.machine.state.rules_version = 2
+    if saved_token != "active":
+        coordinator.apply_command(commands.SetToken("bob", None))
+    coordinator.machine.apply(commands.AdoptRules(3))
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=not is_restore):
+        coordinator.apply_command(commands.SetToken("bob", b"replacement"))
+        coordinator.apply_command(commands.RemoveRole(b"first", "s-2", 0))
+    analyst = coordinator.machine.state.analysts["bob"]
+    assert not analyst.is_administrator and analyst.token_hash is None
 
 
 def test_earlier_demotion_and_lost_token_do_not_demote_an_administrator(coordinator):

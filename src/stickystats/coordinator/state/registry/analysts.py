@@ -133,6 +133,8 @@ class Analysts:
     def clear_token(self, name: str) -> None:
         analyst = self._state.analysts[name]
         self._names_by_token.pop(analyst.token_hash or b"", None)
+        if analyst.is_administrator and self._state.rules_version >= 3:
+            analyst.promotion_id = analyst.promotion_id or analyst.token_hash or b""
         analyst.token_hash = None
         self.close_sessions(name)
 

@@ -65,7 +65,7 @@ def describe_network(
     machine: CoordinatorMachine, is_site_up: Callable[[str], bool]
 ) -> NetworkOverview:
     state, sites = machine.state, []
-    for name in sorted(state.sites.keys() | state.invitations.keys()):
+    for name in sorted({*state.sites, *state.invitations, *state.awaited_sites}):
         site, invitation = state.sites.get(name), state.invitations.get(name)
         fingerprint = None if site is None else get_key_fingerprint(site.member)
         overview = SiteOverview(name, "removed", fingerprint, None)
@@ -73,6 +73,8 @@ def describe_network(
             overview.state, overview.invitation_expires_ms = "invited", invitation.expires_ms
         elif site is not None and site.authority:
             overview.state = "connected" if is_site_up(name) else "disconnected"
+        elif site is None:  # A rollback can have lost its joining, and `network remove` needs it.
+            overview.state = "disconnected"
         sites.append(overview)
     return NetworkOverview(sites, [_describe_dataset(machine, name) for name in state.datasets])
 

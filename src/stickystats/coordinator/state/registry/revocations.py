@@ -64,6 +64,7 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
             demote_analyst(state, state.analysts[name])
             if state.analysts[name].is_administrator:  # The lost entries had another one.
                 analysts.clear_token(name)
+                state.analysts[name].promotion_id = b""  # Or the id would revoke its next token.
     for name in state.analysts:
         if lost_ids.intersection(_list_analyst_ids(state.analysts[name])):
             analysts.clear_token(name)
@@ -78,6 +79,14 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
         elif retained != certificates:
             site.authority = b"".join(b"%b\n%b\n" % (pem, _PEM_END) for pem in retained)
             site.is_authority_lost = not retained
+
+
+def assign_role_secrets(state: CoordinatorState) -> None:
+    """Give a role id to each administrator whose token was revoked before `rules_version` 3."""
+    token_hashes = [item.token_hash for item in state.analysts.values() if item.token_hash]
+    for name, analyst in state.analysts.items():
+        if analyst.is_administrator and analyst.token_hash is None:
+            analyst.promotion_id = hash_fields("role", name.encode(), *token_hashes)
 
 
 def _list_ids(
@@ -111,11 +120,12 @@ def _list_analyst_ids(analyst: Analyst) -> list[bytes]:
 
 
 def _list_role_ids(state: CoordinatorState) -> dict[str, bytes]:
-    """Return each administrator's id, even without an identity, since its link can be lost too."""
+    """Return each administrator's id, also without a token or an identity, which can be lost."""
     return {
-        name: hash_fields("revoked role", it.token_hash, it.promotion_id)[:REVOCATION_ID_BYTES]
-        for name, it in state.analysts.items()
-        if it.is_administrator and it.token_hash is not None and state.rules_version >= 3
+        name: hash_fields("revoked role", secret)[:REVOCATION_ID_BYTES]
+        for name, analyst in state.analysts.items()
+        if analyst.is_administrator and state.rules_version >= 3
+        if (secret := analyst.promotion_id or analyst.token_hash)
     }
 
 
