@@ -10,6 +10,7 @@
 
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair.entries import start_repair
+from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.commands import ConfirmSite
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Sweep
@@ -42,6 +43,16 @@ def close_datasets(state: CoordinatorState, site_epoch: int = 0) -> None:
     state.record_reopened_attempts()
     for dataset in state.datasets.values():
         dataset.epoch_sweep = Sweep(0, 0)
+
+
+def release_quota_reservations(machine: CoordinatorMachine) -> None:
+    """Lost entries can have ended any open attempt, and the repair copies their charges.
+
+    No request is admitted until the sweep, which reserves what the decided ones can still cost.
+    """
+    for request in machine.state.requests.values():
+        if request.attempt:
+            machine.admission.ledger.quotas.replace_reservation(request, SiteAmounts((), 0, {}))
 
 
 def confirm_epoch(machine: CoordinatorMachine, entry: ConfirmSite) -> None:
@@ -85,5 +96,8 @@ def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> Non
             if not request.is_decided:
                 machine.admission.cancellations.apply_recovered_cancellations(request)
                 machine.admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
+            elif request.attempt and machine.state.rules_version >= 3:
+                ledger = machine.admission.ledger
+                ledger.quotas.replace_reservation(request, ledger.get_demand(request).quota)
         if sweep.is_finished:
             dataset.epoch_sweep = None

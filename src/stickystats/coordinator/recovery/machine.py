@@ -52,7 +52,7 @@ class RecoveryMachine(CoordinatorMachine):
     def _apply_entry(self, entry: commands.AnyEntry) -> None:
         state = self.state
         unchecked_count = cold_start.count_unchecked_sites(state)
-        had_cold_start = state.cold_start is not None
+        had_cold_start, previous_epoch = state.cold_start is not None, state.epoch
         match entry:
             case commands.StartIncarnation():
                 self._start_incarnation(entry)
@@ -82,6 +82,8 @@ class RecoveryMachine(CoordinatorMachine):
                 self.admission.retry_waiting()
             case _:
                 super()._apply_entry(entry)
+        if state.epoch != previous_epoch and state.rules_version >= 3:
+            epoch.release_quota_reservations(self)
         state.log_sequence += state.rules_version >= 2
         cold_start.update_cold_start(state, self.archive.get_roster)
         has_cold_start_ended = had_cold_start and state.cold_start is None

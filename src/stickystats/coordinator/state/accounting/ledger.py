@@ -205,8 +205,7 @@ class Ledger:
                 for other in self.payers.list_first_requests(request.dataset, key):
                     other_requests[other.attempt] = other
         for other in other_requests.values():  # Otherwise a draw counts as charged and as reserved.
-            self.quotas.remove_reservation(other)
-            self.quotas.add_reservation(other, self.get_demand(other).quota)
+            self.quotas.replace_reservation(other, self.get_demand(other).quota)
         return draws
 
     def _charge_quota(self, request: Request, amounts: SiteAmounts) -> None:

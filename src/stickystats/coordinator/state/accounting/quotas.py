@@ -114,6 +114,10 @@ class Quotas:
         self._open_account(request.analyst, request.dataset).reserved -= request.quota.amount
         self._index_reservation(request, -1)
 
+    def replace_reservation(self, request: Request, amounts: SiteAmounts) -> None:
+        self.remove_reservation(request)
+        self.add_reservation(request, amounts)
+
     def add_charge(
         self, analyst: str, dataset: str, roster_id: bytes, amounts: SiteAmounts
     ) -> None:

@@ -245,8 +245,7 @@ class Cancellations:
         else:
             request.requesters = [replace(payer, is_cancelled=True), *others]
             if request.attempt:  # Only the budgets, which sites hold too, wait for the abort.
-                self._quotas.remove_reservation(request)
-                self._quotas.add_reservation(request, SiteAmounts((), 0, {}))
+                self._quotas.replace_reservation(request, SiteAmounts((), 0, {}))
         self._release_keys(request, analysts)
 
     def _release_keys(self, request: Request, analysts: Collection[str]) -> None:
