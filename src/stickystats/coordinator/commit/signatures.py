@@ -105,12 +105,12 @@ class Signer:
         return self._verify_fields(fields, decision.signature, accepts_genesis_key)
 
     def sign_cancellation(self, cancellation: Cancellation) -> Cancellation:
-        signature = self._sign_fields("cancellation", *astuple(cancellation)[:-1])
+        signature = self._sign_fields(("cancellation", *astuple(cancellation)[:-1]))
         return replace(cancellation, signature=signature)
 
-    def is_cancellation_authentic(self, cancellation: Cancellation) -> bool:
-        expected = self.sign_cancellation(cancellation)
-        return hmac.compare_digest(cancellation.signature, expected.signature)
+    def is_cancellation_authentic(self, site: str, cancellation: Cancellation) -> bool:
+        fields = ("cancellation", *astuple(cancellation)[:-1])
+        return self._verify_fields(fields, cancellation.signature, self._accepts_genesis_key(site))
 
     def sign_payers(
         self, site: str, dataset: Dataset, entry: ChargedStatistics, decision: Decision
