@@ -52,6 +52,8 @@ def write_shard(arguments: argparse.Namespace, first_id: int) -> None:
     table = pa.table(
         {"id": keys, "start": pa.array(days, pa.date32()), "code": codes, "value": values}
     )
+    if arguments.shuffle:  # Files that share a patient's days need an id.
+        table = table.append_column("fact_id", pa.array((first_id << 32) + np.arange(len(keys))))
     write_table = pyarrow.csv.write_csv if arguments.format == "csv" else pq.write_table
     write_table(table, arguments.directory / f"facts/part-{first_id}.{arguments.format}")
 
@@ -95,6 +97,7 @@ def run_benchmark() -> None:
             list(pool.map(partial(write_shard, arguments), first_ids))
     options = LoadOptions(
         event_paths=(("facts", directory / "facts"),),
+        event_ids=("facts=fact_id",) if arguments.shuffle else (),
         threads=arguments.threads,
         memory_limit_bytes=arguments.memory_limit << 20,
     )

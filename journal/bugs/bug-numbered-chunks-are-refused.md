@@ -17,3 +17,5 @@ still ignores times, since a correction can shift them.
 
 **Undone, so this bug is open.** That fix let an overlap count twice if one export had another time zone, or noon as a placeholder,
 as an independent tester (a model) showed. A refusal is better than a wrong count. The test is marked as expected to fail.
+
+**Since then,** [such chunks load](bug-repeated-events.md) with `--event-id labs=start,code`.

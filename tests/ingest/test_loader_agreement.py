@@ -224,7 +224,7 @@ def test_earlier_version_of_an_event_table_is_refused(tmp_path, loader, seed):
         export.write_file("{}/december.parquet", export.rows[:30][::-1])
         export.write_file("{}/january.csv")
 
-    check_damage(tmp_path, loader, seed, write_versions, "30 of the former's events are also")
+    check_damage(tmp_path, loader, seed, write_versions, "overlapping exports")
 
 
 @pytest.mark.parametrize("loader", [load_events, load_omop])
@@ -243,7 +243,7 @@ def test_files_that_are_named_like_copies_load_unless_they_overlap(tmp_path, loa
         export.write_file(names[1], export.rows[18:])
 
     check_damage(tmp_path / "disjoint", loader, 0, write_parts(*names), None)
-    check_damage(tmp_path / "overlap", loader, 0, write_overlapping_parts, "like copies|named like")
+    check_damage(tmp_path / "overlap", loader, 0, write_overlapping_parts, "look like copies")
 
 
 @pytest.mark.parametrize("loader", [load_events, load_omop])
@@ -253,7 +253,7 @@ def test_two_runs_of_a_sharded_export_are_refused(tmp_path, loader):
         for count in (3, 4):
             write_parts(*(f"{{}}/{index}-of-{count}.csv" for index in range(count)))(export)
 
-    check_damage(tmp_path, loader, 0, write_runs, "are also in other files")
+    check_damage(tmp_path, loader, 0, write_runs, "overlapping exports")
 
 
 @pytest.mark.parametrize("loader", [load_events, load_omop])
@@ -274,8 +274,45 @@ def test_readings_that_differ_only_in_their_time_are_no_copies(tmp_path, loader)
                 for hour in hours
             ]
             export.write_file(f"{{}}/{index}.csv", rows)
-        return loader(export)
+        field = time_field if loader is load_omop else "start"
+        return loader(export, event_ids=(f"drug_era={field},{export.fields[ID_INDEX]}",))
 
     assert load_shards("shards", [[10], [11]]) == load_shards("merged", [[10, 11]])
-    with pytest.raises(LoadError, match="mostly the same events"):
+    with pytest.raises(LoadError, match="two events have the same"):
         load_shards("copies", [[10, 11], [11, 10]])
+
+
+def write_numbered_rows(rows_by_name):
+    """Each row is an id, and the index of one of the export's rows."""
+
+    def write_export(export):
+        export.fields = [*export.fields, "drug_era_id"]
+        for name, rows in rows_by_name.items():
+            export.write_file(name, [[*export.rows[index], event_id] for event_id, index in rows])
+
+    return write_export
+
+
+@pytest.mark.parametrize(
+    ("rows_by_name", "refusal"),
+    [
+        ({"{}.csv": [(1, 0), (2, 1), (1, 0)]}, "repeats an event .* the same drug_era_id"),
+        ({"{}.1.csv": [(1, 0)], "{}.2.parquet": [(2, 1), (1, 0)]}, "the same drug_era_id"),
+        ({"{}.1.csv": [(1, 0)], "{}.2.csv": [(2, 1), (3, 0)]}, "an event with the same values"),
+    ],
+)
+def test_primary_key_of_the_cdm_shows_repeats(tmp_path, rows_by_name, refusal):
+    check_damage(tmp_path, load_omop, 0, write_numbered_rows(rows_by_name), refusal)
+
+
+def test_shards_with_the_primary_key_of_the_cdm_may_share_days(tmp_path):
+    def load_shards(shard_count, code_step, **options):
+        export = create_export(tmp_path / f"{shard_count}-{code_step}", load_omop, 0)
+        export.rows = [[1, "2020-01-01", 10 + index * code_step, 0, ""] for index in range(40)]
+        rows = [(index, index) for index in range(40)]
+        shards = {f"{{}}/{index}.csv": rows[index::shard_count] for index in range(shard_count)}
+        write_numbered_rows(shards)(export)
+        return load_omop(export, **options)
+
+    assert load_shards(3, 1) == load_shards(1, 1)
+    assert load_shards(3, 0, event_ids=("drug_era=drug_era_id",)) == load_shards(1, 0)

@@ -37,6 +37,10 @@ class Inputs:
 def open_inputs(
     paths: Sequence[Path], schema: Schema, options: LoadOptions, work_directory: Path
 ) -> Iterator[Inputs]:
+    for argument in options.event_ids:
+        name = get_event_table(schema, argument.partition("=")[0], "--event-id").name
+        if name.lower() in map(str.lower, options.missing_tables):
+            raise LoadError(f"both --event-id and --missing-table name the table {name!r}")
     if directory := options.omop_directory:
         if paths or options.event_paths or options.sql_file:
             raise LoadError("--omop reads every table, so omit PATH, --events and --sql")

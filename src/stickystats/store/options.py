@@ -1,6 +1,7 @@
 """Options, progress reports and errors shared by every step of a load."""
 
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -21,6 +22,7 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     event_paths: tuple[tuple[str, Path], ...] = ()  # --events, each a table's name and a path
     omop_directory: Path | None = None  # --omop
     missing_tables: tuple[str, ...] = ()  # --missing-table
+    event_ids: tuple[str, ...] = ()  # --event-id, each TABLE=FIELD,FIELD...
     invalid_events: Literal["error", "drop"] = "error"  # --invalid-events
     null_tokens: tuple[str, ...] = ()  # --null, each TOKEN or COLUMN=TOKEN
     exact_spelling_columns: tuple[str, ...] = ()  # --exact-spelling
@@ -43,7 +45,19 @@ class LoadOptions(msgspec.Struct, frozen=True, kw_only=True):
     # visit_code.
     has_first_omop_ends: bool = False
 
+    def list_event_id_fields(self, table_name: str) -> list[str]:
+        """Return the fields that `event_ids` declares for the table."""
+        return [
+            field.strip()
+            for name, _, fields in (argument.partition("=") for argument in self.event_ids)
+            if name.lower() == table_name.lower()
+            for field in fields.split(",")
+        ]
+
     def __post_init__(self) -> None:
+        for argument in self.event_ids:
+            if not re.fullmatch(r"[^=]+=[^,]+(,[^,]+)*", argument):
+                raise LoadError(f"--event-id must be TABLE=FIELD, not {argument!r}")
         if self.inputs_file is not None and self.sql_file is None:
             raise LoadError("--inputs declares the tables of a query, so it requires --sql")
         if self.threads < 1:

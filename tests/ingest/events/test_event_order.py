@@ -99,7 +99,8 @@ def test_order_and_fingerprint_depend_only_on_rows(tmp_path, seed):
     events = generate_events(seed, 10 * 4**seed)
     first, rows = load_files(tmp_path / "first", {"a.csv": events})
     assert rows == sort_rows(events)
-    files = {"part1.parquet": events[::-2], "part2.csv": sort_rows(events[::2])}
+    odd_patients, even_patients = ([it for it in events if it[0] % 2 == n] for n in (1, 0))
+    files = {"a.parquet": odd_patients[::-1], "b.csv": sort_rows(even_patients)}
     second, rows = load_files(tmp_path / "second", files)
     assert rows == sort_rows(events)
     assert first.fingerprint == second.fingerprint

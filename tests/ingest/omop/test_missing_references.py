@@ -78,7 +78,9 @@ def test_unresolvable_visits_stop_the_load(tmp_path, visit_ids, column, fields, 
     visits = (
         "person_id,visit_occurrence_id,visit_start_date,visit_end_date,visit_concept_id,"
         "visit_source_concept_id,visit_type_concept_id\n"
-    ) + "".join(f"1,{visit_id},2010-01-01,2010-01-02,9201,0,0\n" for visit_id in visit_ids)
+    ) + "".join(
+        f"1,{it},2010-01-0{day},2010-01-02,9201,0,0\n" for day, it in enumerate(visit_ids, 1)
+    )
     document = build_omop_document()
     document["events"]["procedure_occurrence"][column] |= fields
     options = write_export(tmp_path / "export", TEXTS | {"visit_occurrence": visits})

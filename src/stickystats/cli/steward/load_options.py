@@ -69,6 +69,12 @@ def _create_load_options(
             "--missing-table", "NAME", "An event table that the export lacks. Repeatable."
         ),
     ] = None,
+    event_ids: Annotated[
+        list[str] | None,
+        _create_option(
+            "--event-id", "NAME=FIELD", "The fields that identify a table's event. Repeatable."
+        ),
+    ] = None,
     invalid_events: Annotated[
         InvalidEventAction,
         _create_option(
@@ -143,6 +149,7 @@ def _create_load_options(
         event_paths=tuple(map(_parse_event_path, event_paths or ())),
         omop_directory=omop_directory,
         missing_tables=tuple(missing_tables or ()),
+        event_ids=tuple(event_ids or ()),
         null_tokens=tuple(null_tokens or ()),
         exact_spelling_columns=tuple(exact_spelling_columns or ()),
         key_pattern=key_pattern,
@@ -192,7 +199,7 @@ def add_draft_options(command: Command) -> Command:
     return expand_parameters(
         _unwind_on_signal()(command),
         factories,
-        ["inputs_file", "omop_directory", "missing_tables", "invalid_events"],
+        ["inputs_file", "omop_directory", "missing_tables", "event_ids", "invalid_events"],
     )
 
 

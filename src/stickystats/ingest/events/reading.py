@@ -4,7 +4,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -19,11 +19,7 @@ from stickystats.ingest.events.ends import (
     find_reversed_dates,
     mark_null_ends,
 )
-from stickystats.ingest.events.overlapping_files import (
-    EXPORT_FIELD,
-    assign_exports,
-    describe_overlap,
-)
+from stickystats.ingest.events.event_ids import EVENT_ID_FIELD, combine_fields, hash_field
 from stickystats.ingest.events.partitions import (
     POSITION_FIELD,
     PartitionFiles,
@@ -31,10 +27,10 @@ from stickystats.ingest.events.partitions import (
     partition_batch,
 )
 from stickystats.ingest.events.patients import NO_POSITION, PatientIndex
-from stickystats.ingest.events.shared_events import EventSketches
+from stickystats.ingest.events.repeats import SOURCE_FIELD, RepeatCheck
 from stickystats.ingest.events.visits import ID_FIELD, UNCODED_FIELD
 from stickystats.ingest.formats.source import Source, SourceBatch, get_required_names, match_columns
-from stickystats.ingest.problems import Problem, ProblemLog, locate_problems
+from stickystats.ingest.problems import Problem, ProblemLog, locate_problems, quote_value
 from stickystats.ingest.table import accept_rare_values, list_frequent_values, may_be_rare
 from stickystats.ingest.values.arrays import ColumnTypeError, convert_to_text
 from stickystats.ingest.values.codes import CodeDictionary, CodeNormalizer
@@ -47,6 +43,7 @@ from stickystats.ingest.values.conventions import infer_conventions
 from stickystats.ingest.values.parsing import Conventions
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
+from stickystats.query.schema.units import format_units
 from stickystats.store.build.memory import get_buffer_bytes
 from stickystats.store.build.output import Array
 from stickystats.store.encoding import get_ordinal_dtype
@@ -66,6 +63,7 @@ class _Task:
     read_batch: Callable[[], SourceBatch]
     headers: dict[str, str]
     normalizers: dict[str, _Normalizer]
+    event_id_headers: list[str]
 
 
 @dataclass
@@ -103,9 +101,14 @@ class TableReader:
             (it.name, np.uint32 if it.type == "code" else get_ordinal_dtype(it)) for it in columns
         ]
         id_fields = [(name, np.int64) for name in self._id_fields]
-        self._exports = {} if options.is_rebinding else assign_exports(sources)
-        fields += [(EXPORT_FIELD, np.uint32)] if self._exports else []
-        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields])
+        declared_names = options.list_event_id_fields(table.name)
+        self._event_id_names = (
+            [] if options.is_rebinding else declared_names or _list_primary_key(sources)
+        )
+        self._source_indexes = {source: index for index, source in enumerate(sources)}
+        check_fields = [(SOURCE_FIELD, "u4")] if len(sources) > 1 else []
+        check_fields += [(EVENT_ID_FIELD, "u8")] if self._event_id_names else []
+        dtype = np.dtype([(POSITION_FIELD, np.uint16), *fields, *id_fields, *check_fields])
         self.files = PartitionFiles(directory, dtype, partitioning.partition_count)
         # A dropped event's visit keeps its rank, and a dropped visit gives its code to its events.
         self.dropped_files = PartitionFiles(
@@ -121,7 +124,9 @@ class TableReader:
         self._source_errors: list[str] = []  # Reader threads append to it.
         self._lock = threading.Lock()
         self._frequent_values = frequent_values or {}
-        self._sketches = EventSketches(sources)
+        self._repeat_check = RepeatCheck(
+            table.name, sources, self.files, self._event_id_names, bool(declared_names)
+        )
         self._end_columns = sources[0].end_columns if sources else ()
         self._stores_durations = any(it.name == DURATION_COLUMN for it in columns)
         columns = tuple({it.name: it for it in (*columns, *self._end_columns)}.values())
@@ -152,7 +157,7 @@ class TableReader:
                 pending_bytes = 0
             yield result.row_count
         self._write_batches(pending)
-        if not options.is_rebinding and (error := self._describe_repeated_events()):
+        if not options.is_rebinding and (error := self._describe_repeated_events(patients)):
             self._source_errors.append(error)
         self.problems.add_problems(Problem(None, it, it) for it in sorted(self._source_errors))
         self.rare_counts.update(accept_rare_values(self._table_schema, self.problems))
@@ -169,11 +174,13 @@ class TableReader:
             if name and may_be_rare(self._table_schema, problem)
         }
 
-    def _describe_repeated_events(self) -> str | None:
-        name, options = self.table.name, self._options
-        if self._exports and (error := describe_overlap(name, self._sources, self.files, options)):
-            return error
-        return self._sketches.describe_copy(name)
+    def _describe_repeated_events(self, patients: PatientIndex) -> str | None:
+        def describe_event(index: int, record: Array) -> str:
+            position = index * self._partitioning.partition_rows + int(record[POSITION_FIELD])
+            day = format_units(int(record["start"]) + self.get_column("start").minimum, "date", 0)
+            return f"the patient {quote_value(patients.get_key(position))} on {day}"
+
+        return self._repeat_check.describe_repeat(describe_event, self._options)
 
     def _write_batches(self, batches: list[pa.Array]) -> None:
         """Also empty `batches`."""
@@ -216,10 +223,10 @@ class TableReader:
             conventions = infer_conventions(source, columns, self._schema, self._options)
             with self._lock:  # `cache` alone allows concurrent duplicates.
                 normalizers = {it.name: get_normalizer(it, conventions[it]) for it in columns}
-            names = list(dict.fromkeys(headers.values()))
-            extra_names = self._id_fields + ([source.time_column] if source.time_column else [])
-            for read_batch in source.defer_batches(names + extra_names) if names else ():
-                yield _Task(source, read_batch, headers, normalizers)
+            id_headers = source.require_fields(self._event_id_names)
+            all_names = list(dict.fromkeys([*headers.values(), *self._id_fields, *id_headers]))
+            for read_batch in source.defer_batches(all_names) if headers else ():
+                yield _Task(source, read_batch, headers, normalizers, id_headers)
         except LoadError as error:
             errors.append(str(error))
         self._source_errors += errors
@@ -255,8 +262,16 @@ class TableReader:
         if len(columns) <= len(self._columns):
             return result
         columns |= {name: batch.table[name].to_numpy() for name in self._id_fields}
-        if self._exports:
-            columns[EXPORT_FIELD] = np.full(result.row_count, self._exports[task.source], np.uint32)
+        if len(self._sources) > 1:
+            index = self._source_indexes[task.source]
+            columns[SOURCE_FIELD] = np.full(result.row_count, index, np.uint32)
+        if self._event_id_names:
+            try:
+                columns[EVENT_ID_FIELD] = _hash_event_ids(task, batch, columns)
+            except ColumnTypeError as error:
+                message = f"{task.source.name}: the event id has an unsupported type: {error}"
+                result.problems.append(Problem(None, message, message))
+                return result
         if not is_valid.all():
             if self._id_fields and self._options.invalid_events == "drop":
                 rows = np.flatnonzero(~is_valid & (columns[self._schema.key] != NO_POSITION))
@@ -267,9 +282,6 @@ class TableReader:
             columns = {name: array[is_valid] for name, array in columns.items()}
         result.code_counts = {name: np.bincount(columns[name]) for name in self.dictionaries}
         positions = columns.pop(self._schema.key)
-        read_times = partial(_read_start_times, task, batch, is_valid)
-        values = {name: array for name, array in columns.items() if name != EXPORT_FIELD}
-        self._sketches.add_events(task.source, positions, values, read_times)
         result.batch = partition_batch(positions, columns, self.files.dtype, self._partitioning)
         return result
 
@@ -316,8 +328,19 @@ class TableReader:
             self.rare_counts += Counter({name: count})
 
 
-def _read_start_times(task: _Task, batch: SourceBatch, is_valid: Array, rows: Array) -> Array:
-    """Return the time of day in microseconds, or 0, of each of `rows` among the valid events."""
-    array = batch.table[task.source.time_column or task.headers["start"]]
-    values = array.take(np.flatnonzero(is_valid).take(rows)).combine_chunks()
-    return split_time_array(values, frozenset())[1]
+def _list_primary_key(sources: Sequence[Source]) -> list[str]:
+    """Return the field of the sources' primary key, if all of them have it."""
+    names = {source.primary_key for source in sources}
+    return [name for name in names if name and len(names) == 1]
+
+
+def _hash_event_ids(task: _Task, batch: SourceBatch, columns: Mapping[str, Array]) -> Array:
+    """A stored column counts by its normalised values, and `start` also by its time of day."""
+    names = {header: name for name, header in task.headers.items()}
+    fields = []
+    for header in task.event_id_headers:
+        array = batch.table[header].combine_chunks()
+        fields.append(columns[names[header]] if header in names else hash_field(array))
+        if names.get(header) == "start":
+            fields.append(split_time_array(array, frozenset())[1])
+    return combine_fields(fields)

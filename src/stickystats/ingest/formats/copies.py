@@ -24,8 +24,7 @@ def get_table_name(entry_name: str) -> str:
 def check_copies(table_name: str, sources: Sequence[Source]) -> None:
     """Raise LoadError if the name or the bytes of a file show that it copies another."""
     _check_paths(table_name, sources)
-    if error := describe_copy_names(table_name, sources):
-        raise LoadError(error)
+    _check_names(table_name, sources)
     _check_contents(table_name, sources)
 
 
@@ -46,8 +45,7 @@ def _get_original_stem(file: Path) -> str:
     return _COPY_MARKER.sub("", str(remove_format_suffixes(file.absolute())))
 
 
-def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | None:
-    """Return an error message if the name of one file suggests that it copies another."""
+def _check_names(table_name: str, sources: Sequence[Source]) -> None:
     files = [Path(source.name) for source in sources]
     # Outside a directory of the table's name, parts differ only in a number or in their directory.
     named_files = {
@@ -57,7 +55,7 @@ def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | Non
         if get_table_name(path.name) == table_name.lower() != get_table_name(path.parent.name)
     }
     if len(named_files) > 1:
-        return (
+        raise LoadError(
             f"{' and '.join(map(str, named_files.values()))} are all named like the table "
             f"{table_name}; if they are its parts, put them in a directory of that name, and "
             "otherwise rename them"
@@ -66,11 +64,10 @@ def describe_copy_names(table_name: str, sources: Sequence[Source]) -> str | Non
     for file in files:
         stem = _get_original_stem(file)
         if originals.setdefault(stem, file) != file:
-            return (
+            raise LoadError(
                 f"{originals[stem]} and {file} look like copies, and both belong to the table "
                 f"{table_name}; remove one, or if they are two parts, name them part1 and part2"
             )
-    return None
 
 
 def _check_contents(table_name: str, sources: Sequence[Source]) -> None:

@@ -41,7 +41,7 @@ class Source(abc.ABC):
     # The columns from which ingest/events/ends.py fills missing ends, as the source has them.
     end_columns: tuple[Column, ...] = ()
     lacks_durations = False  # The file lacks an unstored column of `end_columns`.
-    time_column: str | None = None  # It has the time of day of an event's start, if not `start`.
+    primary_key: str | None = None  # The field that identifies an event, by the export's standard.
 
     @abc.abstractmethod
     def read_batches(self, column_names: list[str]) -> Iterator[SourceBatch]:
@@ -68,6 +68,10 @@ class Source(abc.ABC):
     def get_field_name(self, column_name: str) -> str:
         """Return the name by which messages and options refer to a column of the schema."""
         return column_name
+
+    def require_fields(self, field_names: Iterable[str]) -> list[str]:
+        """Return the columns that have the file's fields, unconverted. Raises LoadError."""
+        return list(require_headers(self, field_names).values())
 
     def get_invalid_counts(self) -> dict[str, int]:
         """Return how many invalid values the source itself replaced with null, by their origin."""

@@ -52,7 +52,7 @@ _FIELDS = {
     ]
 }
 _REFERENCED_TABLES = ("provider", "care_site")  # An export may lack these.
-_TIME_COLUMN = "#start_time"
+_FIELD_PREFIX = "#field:"  # Of a column that has the file's field, unconverted.
 
 
 def open_export(
@@ -91,12 +91,10 @@ def open_export(
     for name, table_schema in schemas.items():
         end_columns = _list_end_columns(name, table_schema, options)
         fields = _FIELDS[name]
-        if "start" in fields and len(sources[name]) > 1:  # Only a comparison of files needs it.
-            fields = fields | {_TIME_COLUMN: fields["start"] + "time"}
         if name == VISIT_TABLE and options.has_first_omop_ends and table_schema.has_column("code"):
             fields = fields | {UNCODED_FIELD: fields["code"]}
         cdm_sources[name] = [
-            CdmSource(source, table_schema, fields, end_columns, references, options)
+            CdmSource(source, name, table_schema, fields, end_columns, references, options)
             for source in sources[name]
         ]
     return cdm_sources
@@ -160,6 +158,7 @@ class CdmSource(Source):
     def __init__(
         self,
         file: Source,
+        table_name: str,
         schema: Schema,
         fields: dict[str, str],
         end_columns: tuple[Column, ...],
@@ -202,8 +201,8 @@ class CdmSource(Source):
                 own_fields[name] = field.partition(".")[0] + "_id"
         headers = require_headers(file, dict.fromkeys(own_fields.values()))
         self._headers = {name: headers[field] for name, field in own_fields.items()}
-        if _TIME_COLUMN in fields and (found := find_headers(file, fields[_TIME_COLUMN])):
-            self.time_column, self._headers[_TIME_COLUMN] = _TIME_COLUMN, found[0]
+        if find_headers(file, f"{table_name}_id"):
+            self.primary_key = f"{table_name}_id"
         self._id_names = {name for name, field in own_fields.items() if field.endswith("_id")}
         parsed_headers = {
             column: self._headers[name]
@@ -215,6 +214,9 @@ class CdmSource(Source):
 
     def get_field_name(self, column_name: str) -> str:
         return self._fields.get(column_name, column_name)
+
+    def require_fields(self, field_names: Iterable[str]) -> list[str]:
+        return [_FIELD_PREFIX + header for header in self._file.require_fields(field_names)]
 
     def get_conventions(self, headers: Mapping[Column, str]) -> dict[Column, Conventions]:
         return {
@@ -233,7 +235,8 @@ class CdmSource(Source):
 
     def defer_batches(self, column_names: list[str]) -> Iterator[Callable[[], SourceBatch]]:
         self._file.reader_count = self.reader_count
-        for batch in self._file.read_batches(list(dict.fromkeys(self._headers.values()))):
+        headers = [it.removeprefix(_FIELD_PREFIX) for it in column_names if _FIELD_PREFIX in it]
+        for batch in self._file.read_batches([*dict.fromkeys([*self._headers.values(), *headers])]):
             if batch.table.num_rows:
                 yield partial(self._convert_batch, batch, column_names)
 
@@ -242,6 +245,8 @@ class CdmSource(Source):
         return SourceBatch(pa.table(columns), batch.record_indexes)
 
     def _convert_column(self, batch: SourceBatch, name: str) -> pa.Array:
+        if name.startswith(_FIELD_PREFIX):
+            return batch.table[name.removeprefix(_FIELD_PREFIX)]
         if name not in self._headers:
             return pa.nulls(batch.table.num_rows, pa.date32() if name == "end" else pa.string())
         if name not in self._id_names:

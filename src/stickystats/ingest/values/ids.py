@@ -40,7 +40,7 @@ class IdParser:
     def parse_array(self, array: pa.Array) -> tuple[Ids, Problem | None]:
         """Return NULL_ID for null, and the first invalid value. Raises ColumnTypeError."""
         check_float_precision(array)
-        ids = _cast_plain_ids(array)
+        ids = cast_plain_ids(array)
         is_uncertain = ids == NULL_ID
         if array.null_count:
             is_uncertain &= np.asarray(array.is_valid())
@@ -85,7 +85,7 @@ class IdParser:
         )
 
 
-def _cast_plain_ids(array: pa.Array) -> Ids:
+def cast_plain_ids(array: pa.Array) -> Ids:
     """Return NULL_ID for each value that is null or needs the parser."""
     if not is_text_type(array.type):
         with suppress(pa.ArrowException):
