@@ -8,8 +8,9 @@
 | The estimate missed a snapshot without observation periods, and a site with the older vocabulary. | It compared only column names. | It runs the sites' `bind_statistics`, once per schema and vocabulary in use, with the vocabularies that each steward has approved. |
 | The estimate omitted `quota_exceeded` after the payer had cancelled. | It skipped the checks for any open attempt. | It checks the quota if nobody else would pay. |
 
-**Left.** A value that one table of a `union` gains is not appended to the union's values, so such an axis still takes
-nodes per value at an older site. The estimate now foresees that refusal.
+**Second fix.** A value that one table of a `union` gains is not appended to the union's values, so such an axis still took three
+nodes per value at an older site. Its cell index is now the sum of one set test per bit: 14 tests for 16,000 values. No definition changes.
+The test is `test_axis_on_a_union_accepts_a_value_that_its_first_table_gains`.
 
 **Tests.** `test_axis_with_a_later_value_needs_no_node_per_value`, and the
 `test_estimate_foresees_*` tests in `tests/coordinator/api/test_request_forms.py`.

@@ -1,5 +1,6 @@
 """Statistics on derived columns, and the delay that follows them."""
 
+import json
 import random
 
 import numpy as np
@@ -17,7 +18,7 @@ from stickystats.store.events.delay import DURATION_S_PER_WORK
 from stickystats.store.scan import delay, snapshot
 from tests.store.events.test_evaluation import compile_texts
 from tests.support.events.evaluator import evaluate_outputs
-from tests.support.events.fixtures import SCHEMA_TEXT
+from tests.support.events.fixtures import DATE, SCHEMA_TEXT
 from tests.support.events.generator import generate_patients, generate_schema
 from tests.support.events.requests import generate_clinical_patients
 from tests.support.events.stores import PatientStore
@@ -84,3 +85,34 @@ def test_axis_with_a_later_value_needs_no_node_per_value(tmp_path, monkeypatch):
     store = PatientStore(schema, patients, tmp_path).store
     expected, values = (store.evaluate_events(release)[0].tolist() for release in releases)
     assert all(expected) and values == expected[:4] + [0] * 4 + expected[4:]
+
+
+@pytest.mark.parametrize("value_count", [3, 16_000])
+def test_axis_on_a_union_accepts_a_value_that_its_first_table_gains(
+    value_count, tmp_path, monkeypatch
+):
+    def create_schema(*added_values):
+        values = json.dumps([*(f"v{index}" for index in range(value_count)), *added_values])
+        table = f"[events.alerts]\nstart = {{ {DATE} }}\n"
+        return parse_schema(
+            f'{SCHEMA_TEXT}{table}flag = {{ type = "category", values = {values} }}'
+        )
+
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: 0)
+    schema, patients = create_schema(), generate_clinical_patients(0, 200)
+    request = ReleaseRequest(
+        dataset="clinical",
+        define={"flag": "first(union(alerts, labs)).flag"},
+        statistics=[{"kind": "histogram", "by": [{"column": "flag"}], "rho": "1"}],
+    )
+    for index, patient in enumerate(patients):
+        events = [{"start": 0, "flag": f"v{index * 163 % value_count}"}]
+        patient["alerts"] = events if index % 2 else []
+    store, tables = PatientStore(schema, patients, tmp_path).store, []
+    for version in (schema, create_schema("added")):
+        [statistic] = canonicalize_request(request, version)
+        [values] = store.evaluate_events(bind_statistics([statistic], schema, None))
+        tables.append(dict(zip((*statistic.axes[0].values, None), values.tolist(), strict=True)))
+    assert statistic.axes[0].values[-1] != "added"
+    assert tables[1] == tables[0] | {"added": 0}
+    assert all(tables[0][value] for value in ("v0" if value_count == 3 else "v163", "low", None))

@@ -96,22 +96,35 @@ class _Binder:
         is_aligned = axis.type == "category" and axis.values[: len(column.values)] == column.values
         if axis.type == "boolean" or is_aligned:
             return axis
-        # The last test matches the values that are not listed, which the edges then exclude.
-        tests = [self._build_value_test(node, value) for value in (*axis.values, None)]
-        candidates = [
-            add_node(ops.If(), test, add_node(ops.Scalar("number", index)))
-            for index, test in enumerate(tests)
-        ]
-        cell_index = add_node(ops.Least(), *candidates)
+        if axis.type == "category":
+            cell_index = self._build_category_index(node, axis.values)
+        else:
+            # The last test matches the codes that are not listed, which the edges then exclude.
+            tests = [self._build_code_test(node, value) for value in (*axis.values, None)]
+            candidates = [
+                add_node(ops.If(), test, add_node(ops.Scalar("number", index)))
+                for index, test in enumerate(tests)
+            ]
+            cell_index = add_node(ops.Least(), *candidates)
         self.nodes[cell_index.column_name] = cell_index
-        edges = tuple(range(len(tests)))
+        edges = tuple(range(len(axis.values) + 1))
         return EdgesAxis(cell_index.column_name, "integer", 0, edges, axis.has_null_cell)
 
-    def _build_value_test(self, node: Node, value: str | None) -> Node:
+    def _build_category_index(self, node: Node, values: Sequence[str]) -> Node:
+        """Return the index of `node` in `values`, or else their number. It takes a test per bit."""
+        add_node, indexes = self._graph.add_node, {value: it for it, value in enumerate(values)}
+        zero, one = (add_node(ops.Scalar("number", value)) for value in (0, 1))
+        weights = tuple([1 << bit for bit in range(len(values).bit_length())])
+        names, bits = sorted(node.value_type.values), []
+        for weight in weights:
+            matches = tuple([name for name in names if indexes.get(name, len(values)) & weight])
+            bits.append(add_node(ops.If(), add_node(ops.InValues(matches), node), one, zero))
+        is_present = add_node(ops.InValues(negated=True), node)
+        return add_node(ops.If(), is_present, add_node(ops.Linear(weights), *bits))
+
+    def _build_code_test(self, node: Node, value: str | None) -> Node:
         """Return the condition that `node` is `value`, or for None that it is not null."""
         values = () if value is None else (value,)
-        if node.value_type.type == "category":
-            return self._graph.add_node(ops.InValues(values, negated=not values), node)
         expression = SetExpression(values, prefixes=() if values else ("",))
         digest = self._graph.expander.expand_set(None, expression).digest
         code_set = self._graph.add_node(ops.CodeSet(expression, digest))
