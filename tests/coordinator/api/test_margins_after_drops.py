@@ -4,6 +4,7 @@ import pytest
 
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
+from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.registry.default_margin import get_default_margin
 from stickystats.privacy.amounts import parse_amount
 from tests.coordinator.api.test_missed_refusal import post_with_key
@@ -154,6 +155,29 @@ def test_repeat_keeps_its_mixed_costs_after_a_draw_at_the_other_cost(log, key, i
     log.restart_replica()
     outcome = log.submit_command(build_command(log, EVERYBODY, ADULTS, key=key))
     assert (outcome.refusal, outcome.release_id) == (None, release_id)
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_repeat_keeps_its_mixed_costs_without_a_record_of_them(log, key, monkeypatch):
+    """As if another body had saved the release, or a rollback had lost the record."""
+    monkeypatch.setattr(Archive, "put_mixed_counts", lambda *_: None)
+    test_repeat_keeps_its_mixed_costs_after_a_draw_at_the_other_cost(log, key, is_saved=True)
+
+
+def test_margin_stays_free_after_a_drop_under_version_0_7_0():
+    publish_counts(log := CoordinatorLog(rules_version=2), EVERYBODY)
+    drop_sites(log)
+    log.start_incarnation()
+    assert publish_counts(log, EVERYBODY)[1] == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a total over fewer sites needs noise of its own"
+)
+def test_pooled_statistic_stays_free_after_a_drop(log):
+    publish_counts(log, {"rho": "0.01"}, output="pooled")
+    drop_sites(log)
+    assert publish_counts(log, {"rho": "0.01"}, output="pooled")[1] == 0
 
 
 def publish_on_earlier_snapshots(log, *statistics):

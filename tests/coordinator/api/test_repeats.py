@@ -64,17 +64,30 @@ def test_new_value_keeps_the_draws_of_unrotated_sites(coordinator):
     assert_draw_counts(coordinator, 2, 1, 1)
 
 
-def test_draws_in_the_order_of_version_0_7_0_are_found(coordinator, monkeypatch):
+def request_tables_as_version_0_7_0(coordinator, body):
     async def list_own_form(self, analyst, parsed):
         return [parsed]
 
-    publish_values(coordinator, "abc", "site-a")
-    body = create_body(CASES[:2])
     new_definitions = parse_request(coordinator, body)[0].definitions
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(AxisOrderSelector, "list_forms", list_own_form)
         assert parse_request(coordinator, body)[0].definitions != new_definitions
-        first = request_tables(coordinator, body)
+        return request_tables(coordinator, body)
+
+
+def test_draws_of_version_0_7_0_are_found_after_the_drop_of_their_schema(coordinator):
+    publish_values(coordinator, "abc", "site-c")
+    first = request_tables_as_version_0_7_0(coordinator, body := create_body(CASES[:2]))
+    accounts = coordinator.get_site_accounts()
+    coordinator.change_roster("site-a", "site-b")
+    del first["site-c", "abc"]
+    assert request_tables(coordinator, body) == first
+    assert coordinator.get_site_accounts() == accounts
+
+
+def test_draws_in_the_order_of_version_0_7_0_are_found(coordinator):
+    publish_values(coordinator, "abc", "site-a")
+    first = request_tables_as_version_0_7_0(coordinator, body := create_body(CASES[:2]))
     assert request_tables(coordinator, body) == first
     publish_values(coordinator, "abcd", "site-b")
     second = request_tables(coordinator, body)

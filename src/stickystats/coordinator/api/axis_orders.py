@@ -1,10 +1,12 @@
 """Selects the order of `cases` axes in which the sites have drawn a statistic.
 
 See `query.statistics.axis_orders`. A new statistic gets the order of the first schema version.
-Version 0.7.0 used that of the request's version, so its draws can have any.
+Version 0.7.0 used that of the request's version, so its draws can have any. After a drop, that can
+be a later version than any remaining snapshot's.
 """
 
 from functools import partial
+from itertools import pairwise
 
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cheapest_forms import FormCombiner
@@ -12,28 +14,40 @@ from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ParsedBody
 from stickystats.coordinator.server.canonicalization import list_reordered_requests
 from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION
-from stickystats.query.statistics.axis_orders import has_variable_order
+from stickystats.query.events.vocabulary import VocabularySource
+from stickystats.query.statistics.axis_orders import has_several_cases_axes, has_variable_order
+from stickystats.query.statistics.restriction import get_extended_categories
 
 
 class AxisOrderSelector:
-    def __init__(self, backend: Backend, queues: AnalystQueues) -> None:
+    def __init__(
+        self, backend: Backend, queues: AnalystQueues, get_vocabulary: VocabularySource
+    ) -> None:
         self._backend = backend
         self._queues = queues
+        self._get_vocabulary = get_vocabulary
         self._combiner = FormCombiner(backend, queues)
 
     async def list_forms(self, analyst: str, parsed: ParsedBody) -> list[ParsedBody]:
         """Return `parsed` in each distinct order, starting with that of a new release."""
-        definitions = parsed.canonical.definitions
+        definitions, version = parsed.canonical.definitions, parsed.schema_version
         if (
-            parsed.schema_version == 1
-            or parsed.pooling.form_version == ORIGINAL_FORM_VERSION
-            or not any(map(has_variable_order, definitions))
+            parsed.pooling.form_version == ORIGINAL_FORM_VERSION
+            or not any(map(has_several_cases_axes, definitions))
             or parsed.is_pooled
         ):
             return [parsed]
         state = self._backend.machine.state
-        schemas = state.datasets[parsed.dataset].schemas[: parsed.schema_version]
-        job = partial(list_reordered_requests, parsed.canonical, schemas)
+        schemas = state.datasets[parsed.dataset].schemas
+        later_schemas = [
+            schema
+            for previous, schema in pairwise(schemas[version - 1 :])
+            if get_extended_categories(previous, schema)
+        ]
+        if not later_schemas and (version == 1 or not any(map(has_variable_order, definitions))):
+            return [parsed]
+        arguments = (schemas[:version], later_schemas, parsed.pooling, self._get_vocabulary)
+        job = partial(list_reordered_requests, parsed.canonical, *arguments)
         requests = await self._queues.run_job(analyst, sum(map(len, definitions)), job)
         if state.rules_version < 3:  # A replica of version 0.7.0 finds only the request's order.
             requests.sort(key=lambda request: request.definitions != definitions)

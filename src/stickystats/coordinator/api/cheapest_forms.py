@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
+from itertools import islice, product
 
 from msgspec.structs import replace
 
@@ -18,7 +19,10 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.request_parts import QuotaReservation
+from stickystats.query.identity import get_release_id
 from stickystats.query.statistics.restriction import restrict_definitions
+
+MAX_SEARCHED_COMBINATIONS = 256  # Each costs a hash of the statistic ids and one record's lookup.
 
 
 def find_repeated_form(
@@ -31,14 +35,16 @@ def find_repeated_form(
         for form in forms:
             if record is not None and form.get_request_digest() == record.request_digest:
                 return form
-    forms_by_order = {}
-    for form in forms:
-        release = machine.get_release(form.get_release_id(network_id))
-        if isinstance(release, Saved):
-            forms_by_order[0, release.number] = form
-        elif isinstance(release, Request) and release.withdrawal is None:
-            forms_by_order[1, release.sequence] = form
-    return forms_by_order[min(forms_by_order)] if forms_by_order else None
+    forms_by_id = {form.get_release_id(network_id): form for form in forms}
+    live_ids = list(filter(machine.admission.checks.is_live, forms_by_id))
+    return forms_by_id[min(live_ids, key=partial(get_release_order, machine))] if live_ids else None
+
+
+def get_release_order(machine: CoordinatorMachine, release_id: bytes) -> tuple[int, int]:
+    """Return a key that sorts saved releases by age, and then open ones."""
+    release = machine.get_release(release_id)
+    assert isinstance(release, Saved | Request)
+    return (0, release.number) if isinstance(release, Saved) else (1, release.sequence)
 
 
 def merge_forms(sources: Sequence[ParsedBody]) -> ParsedBody:
@@ -66,12 +72,32 @@ class FormCombiner:
         self, analyst: str, forms: Sequence[ParsedBody], network_id: bytes
     ) -> ParsedBody:
         """Take each statistic from the first of `forms` in which it needs the fewest new draws."""
-        statistic_ids = zip(*[form.canonical.statistic_ids for form in forms], strict=True)
+        return (await self.list_combinations(analyst, forms, network_id))[0]
+
+    async def list_combinations(
+        self, analyst: str, forms: Sequence[ParsedBody], network_id: bytes
+    ) -> list[ParsedBody]:
+        """Return the result of `combine_forms`, and then each equally cheap one with a release.
+
+        A release's statistics need no new draw, so this finds it whichever body requested it.
+        """
+        statistic_ids = list(zip(*[form.canonical.statistic_ids for form in forms], strict=True))
         indexes = [index for index, ids in enumerate(statistic_ids) if len(set(ids)) > 1]
         if not indexes:
-            return forms[0]
+            return [forms[0]]
         counts = [await self._count_new_draws(analyst, form, network_id, indexes) for form in forms]
-        return merge_forms([forms[row.index(min(row))] for row in zip(*counts, strict=True)])
+        choices: list[dict[bytes, ParsedBody]] = []  # Per statistic, by its id in that form.
+        for ids, row in zip(statistic_ids, zip(*counts, strict=True), strict=True):
+            choices.append({})
+            for statistic_id, form, count in zip(ids, forms, row, strict=True):
+                if count == min(row):
+                    choices[-1].setdefault(statistic_id, form)
+        first, *others = islice(product(*choices), MAX_SEARCHED_COMBINATIONS)
+        is_live = self._backend.machine.admission.checks.is_live
+        return [
+            merge_forms([choice[key] for choice, key in zip(choices, ids, strict=True)])
+            for ids in (first, *[it for it in others if is_live(get_release_id(network_id, it))])
+        ]
 
     async def _count_new_draws(
         self, analyst: str, parsed: ParsedBody, network_id: bytes, indexes: Sequence[int]

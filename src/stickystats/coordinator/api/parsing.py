@@ -15,7 +15,12 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.backend import Backend
-from stickystats.coordinator.api.cheapest_forms import FormCombiner, find_repeated_form, merge_forms
+from stickystats.coordinator.api.cheapest_forms import (
+    FormCombiner,
+    find_repeated_form,
+    get_release_order,
+    merge_forms,
+)
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.requests import parse_id
@@ -32,6 +37,7 @@ from stickystats.coordinator.state.archive import (
     Saved,
 )
 from stickystats.coordinator.state.commands import Admit
+from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
 from stickystats.coordinator.state.registry.site_counts import list_site_counts
@@ -83,7 +89,7 @@ class BodyParser:
         self._backend = backend
         self._queues = queues
         self._get_vocabulary = get_vocabulary
-        self._axis_orders = AxisOrderSelector(backend, queues)
+        self._axis_orders = AxisOrderSelector(backend, queues, get_vocabulary)
         self._combiner = FormCombiner(backend, queues)
 
     async def build_command(
@@ -104,12 +110,21 @@ class BodyParser:
             return command, parsed
 
         searched_ids, selected_id = self._select_networks(target)
+        repeats = {}
         for index, network_id in enumerate(searched_ids):
             with suppress(InvalidRequest):
                 command, parsed = await build_with_pin(network_id if index else pinned_id)
-                if self._is_repeat(command, parsed.get_release_id(network_id), pinned_id):
-                    return command, parsed
-        return await build_with_pin(selected_id)
+                release_id, machine = parsed.get_release_id(network_id), self._backend.machine
+                if self._is_repeat(command, release_id, pinned_id):
+                    if parsed.is_pooled or not command.has_margin:
+                        return command, parsed
+                    # Another body can later save a sufficient release on any of these.
+                    target_id = follow_source(machine.archive, release_id, command.source_digest)
+                    repeats[get_release_order(machine, target_id)] = command, parsed
+        if not repeats:
+            return await build_with_pin(selected_id)
+        command, request.selected_body = repeats[min(repeats)]
+        return command, request.selected_body
 
     def _is_repeat(self, command: Admit, release_id: bytes, pinned_id: bytes | None) -> bool:
         """A redirect leads to fewer sites, so only a pin from before that drop follows it."""
@@ -169,6 +184,13 @@ class BodyParser:
         version = record.schema_version if record.dataset == name else len(schemas)
         # Before any await, since `dataset` can get another roster than that of `record`.
         site_counts, cached = list_site_counts(machine.archive, dataset, record), parsed
+        if selected_id != pinned_id and (own_id := pinned_id or dataset.network_snapshot_id):
+            # Otherwise a new release could duplicate one on this equivalent network snapshot.
+            own_record = machine.archive.get_network(own_id).record
+            own_counts = list_site_counts(machine.archive, dataset, own_record)
+            site_counts += [
+                it for it in own_counts if it not in site_counts and it > len(record.sites)
+            ]
 
         async def parse_body(
             mechanism: PooledMechanism | None, site_count: int = record.context[1]
@@ -255,19 +277,23 @@ class BodyParser:
                 counts = (site_count,) * len(form.canonical.definitions)
                 form = replace(form, margin_site_counts=counts)
             forms[site_count] = form
-        unmixed_forms, machine = list(forms.values()), self._backend.machine
+        unmixed_forms = list(forms.values())
         if len(forms) == 1:
             return unmixed_forms[0]
         source_digest = get_source_digest(parsed.canonical.source)
-        candidates = unmixed_forms + [
-            merge_forms([forms[count] for count in counts])
-            for counts in machine.archive.list_mixed_counts(parsed.dataset, source_digest)
-            if forms.keys() >= set(counts)
-        ]
-        selected = find_repeated_form(machine, target, candidates, network_id)
-        selected = selected or await self._combiner.combine_forms(
-            analyst, unmixed_forms, network_id
+        cheapest = await self._combiner.list_combinations(analyst, unmixed_forms, network_id)
+        machine = self._backend.machine
+        # The record finds a request that waits without a reservation, and one on older snapshots.
+        candidates = (
+            unmixed_forms
+            + cheapest
+            + [
+                merge_forms([forms[count] for count in counts])
+                for counts in machine.archive.list_mixed_counts(parsed.dataset, source_digest)
+                if forms.keys() >= set(counts)
+            ]
         )
+        selected = find_repeated_form(machine, target, candidates, network_id) or cheapest[0]
         digests = tuple([form.get_request_digest() for form in candidates])
         return replace(selected, sufficient_digests=digests)
 

@@ -117,11 +117,20 @@ def canonicalize_inline(body: bytes, schema: bytes, pooling: Pooling) -> Canonic
 
 
 def list_reordered_requests(
-    request: CanonicalRequest, schemas: Sequence[bytes]
+    request: CanonicalRequest,
+    schemas: Sequence[bytes],
+    later_schemas: Sequence[bytes],
+    pooling: Pooling,
+    get_vocabulary: VocabularySource,
 ) -> list[CanonicalRequest]:
-    """Return `request` with each distinct result of `list_axis_orders`, in the same order."""
-    results = []
-    for orders in dict.fromkeys(map(tuple, list_axis_orders(request.definitions, schemas))):
+    """Return `request` in each distinct order: of `list_axis_orders`, then of `later_schemas`."""
+    results, all_orders = [], list_axis_orders(request.definitions, schemas)
+    for schema in later_schemas:
+        with suppress(InvalidRequest):  # Then that version has no draw of the request.
+            later = canonicalize_body(request.source, schema, pooling, get_vocabulary)
+            pairs = zip(request.axis_indexes, later.axis_indexes, strict=True)
+            all_orders.append([tuple(map(own.index, other)) for own, other in pairs])
+    for orders in dict.fromkeys(map(tuple, all_orders)):
         definitions = tuple(map(reorder_axes, request.definitions, orders))
         axis_indexes = tuple(
             tuple([indexes[index] for index in order])

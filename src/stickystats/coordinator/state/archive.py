@@ -37,7 +37,7 @@ _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
-_EQUAL_ROSTERS, _EARLIER_SITE_COUNTS, _MIXED_COUNTS = b"E", b"M", b"m"
+_EQUAL_ROSTERS, _ROSTER_SIZES, _MIXED_COUNTS = b"E", b"M", b"m"
 _ABORTED_KEYS, _CANCELLATION = b"F", b"x"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER = b"H"
@@ -196,6 +196,7 @@ class Archive:
         self.get_network = lru_cache(maxsize=256)(self._read_network)
         # Every request asks for these; see `registry.returning_rosters`.
         self.list_equal_roster_ids = lru_cache(maxsize=64)(self._read_equal_roster_ids)
+        self.list_earlier_site_counts = lru_cache(maxsize=64)(self._read_earlier_site_counts)
 
     def put_roster(self, roster: Roster) -> bytes:
         roster_id = get_roster_id(roster)
@@ -226,13 +227,27 @@ class Archive:
         record = self._records.get(_EQUAL_ROSTERS + members_id)
         return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
 
-    def list_earlier_site_counts(self, roster_id: bytes) -> list[int]:
-        """Return the sizes of the larger rosters that preceded this one, newest first."""
-        record = self._records.get(_EARLIER_SITE_COUNTS + roster_id)
-        return msgspec.msgpack.decode(record, type=list[int]) if record else []
+    def _read_earlier_site_counts(self, roster_id: bytes) -> tuple[int, ...]:
+        """Return the distinct sizes of the larger rosters that preceded this one, newest first."""
+        roster = self.get_roster(roster_id)
+        counts = [
+            count
+            for version, count in self._list_roster_sizes(roster.lineage)
+            if version <= roster.version and count > len(roster.members)
+        ]
+        return tuple(dict.fromkeys(counts))
 
-    def put_earlier_site_counts(self, roster_id: bytes, site_counts: list[int]) -> None:
-        self._records.put(_EARLIER_SITE_COUNTS + roster_id, encode(site_counts))
+    def add_roster_size(self, roster: Roster) -> None:
+        """Call for each roster that has a network snapshot; see `registry.site_counts`."""
+        sizes, size = self._list_roster_sizes(roster.lineage), (roster.version, len(roster.members))
+        if size not in sizes:
+            sizes = sorted([*sizes, size], reverse=True)
+            self._records.put(_ROSTER_SIZES + roster.lineage, encode(sizes))
+            self.list_earlier_site_counts.cache_clear()
+
+    def _list_roster_sizes(self, lineage: bytes) -> list[tuple[int, int]]:
+        record = self._records.get(_ROSTER_SIZES + lineage)
+        return msgspec.msgpack.decode(record, type=list[tuple[int, int]]) if record else []
 
     def list_mixed_counts(self, dataset: str, source_digest: bytes) -> list[tuple[int, ...]]:
         """Return the body's `Admit.margin_site_counts` that have several values, newest first."""

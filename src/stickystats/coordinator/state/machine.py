@@ -23,7 +23,11 @@ from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
 from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.legacy.admission import LegacyAdmission
 from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
-from stickystats.coordinator.state.legacy.upgrade import upgrade_to_rules_1, upgrade_to_rules_2
+from stickystats.coordinator.state.legacy.upgrade import (
+    upgrade_to_rules_1,
+    upgrade_to_rules_2,
+    upgrade_to_rules_3,
+)
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Outcome,
@@ -102,8 +106,9 @@ class CoordinatorMachine:
             upgrade_to_rules_2(self.state, self.admission)
             self._activate_held_rosters()
         if rules_version < 3 <= self.state.rules_version:
-            self.state.unindexed_entry_count = self.state.catalogue_size  # For `question_index`.
+            upgrade_to_rules_3(self.state, self.archive, self.admission)
             assign_role_secrets(self.state)
+            self._activate_held_rosters()
         if not (isinstance(entry, commands.Submission) and isinstance(entry.command, _ADMISSIONS)):
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()

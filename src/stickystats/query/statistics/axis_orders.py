@@ -30,9 +30,13 @@ def get_axis_key(axis: Axis) -> tuple[bool, str, list[bytes]]:
     return False, axis.column, []
 
 
+def has_several_cases_axes(definition: bytes) -> bool:
+    return definition.count(b'{"cases":') > 1
+
+
 def has_variable_order(definition: bytes) -> bool:
-    """A quick test, which is true for every definition that has several orders."""
-    return definition.count(b'{"cases":') > 1 and has_category([definition])
+    """A quick test, which is true for every definition with another order in an earlier version."""
+    return has_several_cases_axes(definition) and has_category([definition])
 
 
 def list_axis_orders(

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from stickystats.coordinator.recovery.repair import entries
 from stickystats.protocol.messages import Commit
 from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
 from tests.simulation import direct
@@ -11,6 +12,7 @@ from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import build_admit_command
 from tests.support.repair import create_pooled_coordinator, finish_repair
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 SITES = tuple(f"site-{letter}" for letter in "abcdefg")
 DOWN_SITE = SITES[2]
@@ -58,6 +60,39 @@ def test_repeat_returns_the_recovered_release_after_a_drop_of_four_sites(
     coordinator.change_roster(*SITES[:2])
     assert repeat_pinned_request(coordinator, network_id) == expected_id
     assert coordinator.get_site_accounts() == expected_accounts
+
+
+@pytest.mark.parametrize("repeats_drop", [False, True])
+def test_repeat_finds_a_release_whose_commits_lack_its_site_count(repeats_drop, monkeypatch):
+    """Neither a commit from before version 0.7.0 nor one from a site's restore has the contexts."""
+    monkeypatch.setattr(direct, "SITE_NAMES", SITES)
+    monkeypatch.setattr(direct, "ROSTER", create_roster(SITES))
+    monkeypatch.setattr(entries, "_record_inherited_contexts", lambda *_: None)
+    coordinator = RestorableCoordinator("rho")
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITES[:6])
+        expected_id = publish_during_drop(coordinator)
+        network_id = coordinator.dataset.network_snapshot_id
+    expected_accounts = coordinator.get_site_accounts()
+    if repeats_drop:
+        coordinator.change_roster(*SITES[:2])
+    assert repeat_pinned_request(coordinator, network_id) == expected_id
+    assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_repeat_finds_a_release_whose_sites_were_all_restored():
+    coordinator = RestorableCoordinator("rho")
+    with coordinator.roll_back_on_exit():
+        backups = [(site := coordinator.sites[name], save_site(site)) for name in SITES[:2]]
+        expected_id = publish_during_drop(coordinator)
+        for site, backup in backups:
+            roll_back_site(site, backup)
+            restore_site(coordinator, site)
+    finish_repair(coordinator)
+    expected_accounts = coordinator.get_site_accounts()
+    coordinator.change_roster(*SITES[:2])
+    release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
+    assert (release_id, coordinator.get_site_accounts()) == (expected_id, expected_accounts)
 
 
 def test_repeat_ignores_a_recovered_release_with_the_cost_for_the_smaller_roster():

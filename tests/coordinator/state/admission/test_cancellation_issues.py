@@ -35,22 +35,26 @@ def test_cancelled_request_does_not_use_a_period_cap(second_vote):
     assert second_vote is None or second_vote.refusal is None
 
 
-@pytest.fixture
-def upgraded_log():
-    """A log of version 0.6.0 with one superseded request for which no site has voted."""
-    log = CoordinatorLog(rules_version=1)
-    log.admit_names(["a"])
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="version 0.5.0 did not log that it sent a commit"
+)
+def test_request_of_version_0_5_0_can_be_cancelled_after_the_upgrade():
+    release_id = (log := CoordinatorLog(rules_version=0)).admit_names(["a"]).release_id
+    log.start_incarnation()
+    assert cancel_release(log, release_id) is None
+
+
+@pytest.mark.parametrize("has_votes", [False, True])
+@pytest.mark.parametrize("rules_versions", [[3], [2, 3]])
+def test_superseded_request_of_version_0_6_0_is_decided_only_by_votes(rules_versions, has_votes):
+    release_id = (log := CoordinatorLog(rules_version=1)).admit_names(["a"]).release_id
+    if has_votes:
+        log.decide_release(release_id)
     log.change_roster(SITES[:2])
     log.finish_sweeps()
+    for rules_version in rules_versions:
+        log.start_incarnation(rules_version)
     [request] = log.requests.values()
-    assert request.supersedes and not request.votes.signatures
-    log.start_incarnation()
-    return log
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the upgrade decides every superseded request"
-)
-def test_superseded_request_without_votes_can_be_cancelled_after_the_upgrade(upgraded_log):
-    [release_id] = upgraded_log.requests
-    assert cancel_release(upgraded_log, release_id) is None
+    assert request.supersedes and bool(log.machine.admission.queue.decided) == has_votes
+    refusal = cancel_release(log, request.release_id)
+    assert (refusal and refusal.code) == ("already_decided" if has_votes else None)

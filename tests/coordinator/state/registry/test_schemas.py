@@ -228,6 +228,22 @@ def test_column_that_needs_a_rank_waits_for_every_site_to_upgrade(coordinator):
     extend_schema(coordinator, create_labs_schema("value", "ward"))
 
 
+@pytest.mark.parametrize("is_site_proposed_first", [False, True])
+def test_added_site_must_support_the_ranks_of_the_schema(coordinator, is_site_proposed_first):
+    extend_schema(coordinator, create_labs_schema("value"))
+    coordinator.change_roster("site-a", "site-b")
+    coordinator.sites.pop("site-c")
+    versions = coordinator.machine.state.protocol_versions
+    del versions["site-c"]
+    extension = commands.ExtendSchema(create_labs_schema("unit", "value"))
+    addition = commands.ChangeRoster(DATASET, ("site-c",), ())
+    first, second = (addition, extension) if is_site_proposed_first else (extension, addition)
+    coordinator.apply_command(first)
+    assert "site-c must upgrade" in coordinator.submit(second).refusal.detail
+    versions["site-c"] = 8
+    coordinator.apply_command(second)
+
+
 @pytest.mark.parametrize(
     ("systems", "other_name", "rules_version", "expected"),
     [

@@ -2,8 +2,8 @@
 
 from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.admission.requests import Admission
-from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE
-from stickystats.coordinator.state.model import Account, CoordinatorState, Requester
+from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Archive
+from stickystats.coordinator.state.model import Account, CoordinatorState, Request, Requester
 from stickystats.protocol.messages import Refusal
 
 UNRESOLVED_REFUSAL = Refusal(
@@ -65,3 +65,23 @@ def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
             admission.ledger.payers.add_request(request)
         if request.legacy.target_network_id:
             admission.aborts.withdraw_request(request, UNRESOLVED_REFUSAL)
+
+
+def upgrade_to_rules_3(state: CoordinatorState, archive: Archive, admission: Admission) -> None:
+    state.unindexed_entry_count = state.catalogue_size  # For `question_index`.
+    for roster in archive.list_used_rosters():
+        archive.add_roster_size(roster)
+    for request in list(admission.queue.decided.values()):
+        if _is_decided_without_votes(state, request):
+            admission.ledger.payers.remove_request(request)
+            with admission.queue.update_request(request):
+                request.is_decided = False
+
+
+def _is_decided_without_votes(state: CoordinatorState, request: Request) -> bool:
+    """`upgrade_to_rules_2` decides each superseded request, even if no commit can have been sent.
+
+    In an epoch, a site's proof of a commit decides a request without votes too.
+    """
+    is_recorded = min((request.attempt, *request.supersedes)) > state.last_unrecorded_attempt
+    return is_recorded and not (request.votes.signatures or request.withdrawal or state.epoch)

@@ -14,7 +14,6 @@ from stickystats.coordinator.state.registry.returning_rosters import (
 )
 from stickystats.coordinator.state.registry.revocations import repeat_revocations, track_revocations
 from stickystats.coordinator.state.registry.sign_on import SignOn
-from stickystats.coordinator.state.registry.site_counts import record_site_counts
 from stickystats.coordinator.state.registry.sites import (
     invite_site,
     is_removed,
@@ -216,8 +215,9 @@ class Registry:
         if state.rules_version >= 3:
             check_code_column_extension(previous.tables, schema.tables)
             check_union_extension(previous, schema)
-            if any(column.sort_rank for column in schema.list_all_columns()):
-                schemas.check_rank_support(state, self._archive.get_roster(dataset.roster_id))
+            roster_ids = (dataset.roster_id, *dataset.list_proposed_roster_ids())
+            for roster in map(self._archive.get_roster, roster_ids):
+                schemas.check_rank_support(state, encoded, roster.site_names)
         schemas.check_legacy_patterns(state, previous, schema)
         dataset.schemas.append(encoded)
 
@@ -259,7 +259,6 @@ class Registry:
         if is_activated:
             if self._state.rules_version >= 3:
                 index_rosters(self._archive, dataset.roster_id, roster_id)
-                record_site_counts(self._archive, dataset.roster_id, roster_id)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
@@ -349,6 +348,8 @@ class Registry:
                 schema_version, len(dataset.schemas) if version is None else version
             )
         network_id = get_network_snapshot_id(roster_id, dataset.lineage, names)
+        if self._state.rules_version >= 3:
+            self._archive.add_roster_size(self._archive.get_roster(roster_id))
         self._archive.put_network(
             network_id,
             NetworkRecord(
@@ -456,6 +457,8 @@ class Registry:
         """Proposing the active roster's sites withdraws a proposal, unless one has new keys."""
         dataset = self.get_dataset(command.dataset)
         active = self._archive.get_roster(dataset.roster_id)
+        added_sites = (self._state.sites.keys() & command.sites).difference(active.site_names)
+        schemas.check_rank_support(self._state, dataset.schemas[-1], sorted(added_sites))
         has_same_keys = all(self._state.sites[item.name].member == item for item in active.members)
         dataset.proposed_roster_id = (
             None

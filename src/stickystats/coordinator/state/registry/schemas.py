@@ -9,13 +9,13 @@ is withdrawn if no steward had approved it when a recovered version replaced it.
 """
 
 from bisect import bisect_left
+from collections.abc import Sequence
 from hashlib import sha256
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.model import CoordinatorState, Dataset
+from stickystats.coordinator.state.model import CoordinatorState, Dataset, describe_sites
 from stickystats.protocol.messages import DatasetView
-from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import (
     MAX_SCHEMA_BYTES,
     MAX_TOTAL_SCHEMA_BYTES,
@@ -98,14 +98,15 @@ def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
         )
 
 
-def check_rank_support(state: CoordinatorState, roster: Roster) -> None:
+def check_rank_support(state: CoordinatorState, schema: bytes, sites: Sequence[str]) -> None:
     """A site of an earlier version cannot decode a schema that has a `sort_rank`."""
-    for site in roster.site_names:
-        if state.protocol_versions.get(site, 0) < SORT_RANK_PROTOCOL_VERSION:
-            raise ValueError(
-                f"{site} must upgrade to version 0.8.0 before an event table can gain a column "
-                "whose name sorts before an existing one"
-            )
+    versions = state.protocol_versions
+    old_sites = [site for site in sites if versions.get(site, 0) < SORT_RANK_PROTOCOL_VERSION]
+    if old_sites and any(column.sort_rank for column in decode_schema(schema).list_all_columns()):
+        raise ValueError(
+            f"{describe_sites(old_sites)} must upgrade to version 0.8.0 and connect, before it can "
+            "approve an added event column whose name sorts before an existing one"
+        )
 
 
 def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> None:

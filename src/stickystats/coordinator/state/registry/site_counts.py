@@ -8,17 +8,9 @@ from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Dataset
 
-# Each costs a request with margins one more canonicalization. A change needs a new `rules_version`.
+# Each costs a request with margins one more canonicalization.
 MAX_EARLIER_SITE_COUNTS = 4
 MAX_MIXED_COUNTS = 16  # Combinations per body and dataset. A change needs a new `rules_version`.
-
-
-def record_site_counts(archive: Archive, previous_id: bytes, roster_id: bytes) -> None:
-    """Call when the roster `roster_id` replaces the roster `previous_id`."""
-    previous, roster = map(archive.get_roster, (previous_id, roster_id))
-    counts = dict.fromkeys([len(previous.members), *archive.list_earlier_site_counts(previous_id)])
-    if larger_counts := [count for count in counts if count > len(roster.members)]:
-        archive.put_earlier_site_counts(roster_id, larger_counts[:MAX_EARLIER_SITE_COUNTS])
 
 
 def record_mixed_counts(archive: Archive, command: Admit) -> None:
@@ -33,4 +25,5 @@ def list_site_counts(archive: Archive, dataset: Dataset, record: NetworkRecord) 
     """Return the count for a new statistic on the network snapshot, and then those of draws."""
     missing_count = len(dataset.missing_sites) if record.roster_id == dataset.roster_id else 0
     counts = [len(record.sites) + missing_count, record.context[1]]
-    return list(dict.fromkeys(counts + archive.list_earlier_site_counts(record.roster_id)))
+    counts += archive.list_earlier_site_counts(record.roster_id)[:MAX_EARLIER_SITE_COUNTS]
+    return list(dict.fromkeys(counts))
