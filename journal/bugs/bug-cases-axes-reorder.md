@@ -18,8 +18,11 @@ only one that a 0.7.0 replica finds.
 would get other ids. A new form version: existing datasets would keep the bug. The ledger alone, without a stable
 order: after the only site with the new schema is dropped, the later order cannot be derived from the older form.
 
-**Left.** That last case still costs a second draw if 0.7.0 made the first one. So does a repeat at a 0.7.0 replica of a
-release for which a newer replica found an older order.
+**Second fix.** That last case cost a second draw if 0.7.0 had made the first one. The worker now also canonicalizes the body under each
+later version that adds a category value, and those orders are candidates too. Trying every permutation would take factorial time.
+That costs one canonicalization per such version, for a request with two `cases` axes, while no site uses that version.
+
+**Left.** During the rolling upgrade, a replica of 0.7.0 still has its own bug, and draws in the request's order.
 
 **Cost.** A worker job for each request with a category and two `cases` axes in an extended dataset, and one more per
 order if they differ.

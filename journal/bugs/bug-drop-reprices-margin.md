@@ -21,7 +21,8 @@ No identity changes. The guess that admission needs no new check was wrong; see 
 | Use any drawn cost that is sufficient | A margin of 40 would get the draw of a margin of 20, which changes every request. |
 
 **What remains.** A pooled statistic is drawn again after a drop, because its masks and noise depend on the roster; the
-tester's script therefore still reports that charge. Drops under 0.7.0 are not recorded.
+tester's script therefore still reports that charge. [No fix is possible](bug-drop-charges-pooled-again.md) for that.
+Drops under 0.7.0 and lost ones had [another fix](bug-margin-misses-unrecorded-roster.md).
 
 **Test.** `tests/coordinator/api/test_margins_after_drops.py`. A test in `tests/integration/test_estimates.py` had expected
 the lower cost for a repeat; it now expects that for a new statistic, and no cost for the repeat.
