@@ -13,3 +13,5 @@ that select a value. One computed branch ends the trace, since it can convert ex
 expose. `test_join_of_two_formats_through_an_expression_is_refused_or_matches` now uses `upper`, and is still expected to fail.
 
 **Test.** `test_join_of_two_formats_is_refused`, with DuckDB 2.0.1.
+
+**Since then,** [probes of the query](bug-sql-join-probes.md) decide these cases.
