@@ -161,6 +161,20 @@ def test_observation_period_can_start_at_birth_but_needs_an_end(tmp_path):
             validate_export(tmp_path, {name: f"{TEXTS[name]}2,2000-01-01,{end},0\n"}, **options)
 
 
+def test_period_can_end_in_9999_if_the_schema_declares_it(tmp_path):
+    name, document = "observation_period", build_omop_document()
+    periods = document["events"][name]
+    periods["end"] = periods["end"] | {"max": "9999-12-31"}
+    texts = {name: f"{TEXTS[name]}2,2000-01-01,9999-12-31,0\n"}
+    assert validate_export(tmp_path, texts, document).events[name].event_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the export lacks the period's real end")
+def test_open_observation_period_loads(tmp_path):
+    name = "observation_period"
+    validate_export(tmp_path, {name: f"{TEXTS[name]}2,2000-01-01,,0\n"})
+
+
 def test_tables_that_the_schema_does_not_read_are_skipped(tmp_path):
     expected = validate_export(tmp_path).fingerprint
     (tmp_path / "vocabulary").mkdir()

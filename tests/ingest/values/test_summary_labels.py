@@ -21,6 +21,10 @@ def count_rows(path, declaration=INTEGER, **options):
         (["ward", "id", "x"], " SUBTOTAL:"),
         (["id", "x", "ward"], "Grand Total"),
         (["", "id", "x"], "totals"),
+        *(
+            (["ward", "id", "x"], it)
+            for it in ("Gesamt", "Zwischensumme", "Totaal", "ИТОГО", "合计")
+        ),
     ],
 )
 def test_label_beside_a_numeric_key_needs_exact_spelling(tmp_path, row_index, names, label):
@@ -62,8 +66,13 @@ def test_value_that_labels_no_summary_row_loads(tmp_path, text):
 
 
 def test_row_with_another_label_is_refused_only_by_its_key_or_values(tmp_path):
-    text = "ward,id,x\nA,11,60\nA,12,60\nGesamt,"
+    text = "ward,id,x\nA,11,60\nA,12,60\nNorth,"
     for fields in (",60", "2 Patienten,60", "2,120"):
         with pytest.raises(LoadError, match="row 3"):
             count_rows(write_csv(tmp_path, text + fields))
-    assert count_rows(write_csv(tmp_path, text + "2,60")) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="a patient of the ward North can have the same fields")
+def test_summary_row_with_an_arbitrary_label_is_refused(tmp_path):
+    with pytest.raises(LoadError):
+        count_rows(write_csv(tmp_path, "ward,id,x\nA,11,60\nA,12,60\nNorth,2,60"))

@@ -167,5 +167,13 @@ def test_prefix_that_ends_in_its_point_is_refused_unless_the_list_has_its_code(c
         assert "I10." in parse_code_patterns(column, ["I10.*", pattern])[1]
 
 
+@pytest.mark.parametrize("code", ["042", "V22", "E887"])
+def test_prefix_that_ends_in_the_point_of_an_icd_9_code_is_refused(code):
+    column = Column("x", "codes", pattern=r"[0-9EV][0-9]{2,3}(\.[0-9]{1,2})?")
+    with pytest.raises(InvalidRequest, match=rf"misses the code .* has_code\(x, '{code}\*'\)"):
+        parse_code_patterns(column, [f"{code}.*"])
+    assert parse_code_patterns(column, [code, f"{code}.*"]) == ([code], [f"{code}."])
+
+
 def test_prefix_of_a_local_hierarchy_may_end_in_a_point():
     assert parse_code_patterns(Column("x", "codes", pattern="[0-9.]+"), ["1.*"]) == ([], ["1."])

@@ -1,4 +1,4 @@
-"""The label `Total`, which marks a summary row whose key has the format of a person's."""
+"""Labels such as `Total`, which mark a summary row whose key has the format of a person's."""
 
 import shlex
 from collections import Counter
@@ -16,7 +16,11 @@ from stickystats.store.options import LoadOptions
 
 SUMMARY_LABEL = "may mark a summary row"
 
-_LABEL_PATTERN = r"(?i)^\s*(grand |sub-?)?totals?:?\s*$"
+# Only whole fields that mean "total". `All`, `Average` and `Total cholesterol` are common values.
+_LABEL_PATTERN = (
+    r"(?i)^\s*((grand |(sub|sous|eind)-?)?tota(ls?|le|lt|al|ux)|(zwischen|gesamt)?summe"
+    r"|(ins)?gesamt|gesamtergebnis|razem|celkem|toplam|yhteensä|итого|всего|[合小総总總][計计]):?\s*$"
+)
 
 
 def list_label_columns(source: Source, options: LoadOptions) -> list[str]:

@@ -99,7 +99,8 @@ def _find_missed_category(column: Column, codes: list[str], prefixes: list[str])
     code_set, prefix_set = set(codes), set(prefixes)
     for category in categories:
         is_code = list_systems(column) or (
-            CODE_SYSTEMS["icd10"].normalize(category) and matches_pattern(column, category)
+            any(it.has_point and it.normalize(category) for it in CODE_SYSTEMS.values())
+            and matches_pattern(column, category)
         )
         starts = (category[:length] for length in range(len(category) + 1))
         if is_code and category not in code_set and prefix_set.isdisjoint(starts):
