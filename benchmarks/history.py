@@ -234,6 +234,7 @@ def measure_repair(session: Session, options: argparse.Namespace) -> None:
     deployment = session.deployment
     directory = deployment.cluster_directory / "coordinator"
     paths = [node.config.data_directory for node in list_nodes(directory)]
+    session.run_poisson_load("warmup", options.rate, 2)  # The fill logs no site's position.
     deployment.run_command("cluster", "down", directory)
     for path in paths:
         shutil.copytree(path, path.with_suffix(".old"))

@@ -19,6 +19,7 @@ from stickystats.protocol.messages import (
     Message,
     Name,
     Number,
+    Position,
     RestrictedIds,
     SchemaRange,
     SignedPayers,
@@ -75,6 +76,8 @@ class NetworkPage(Message, frozen=True):
 
 class ListCommits(Message, frozen=True, tag=5):
     start_sequence: Number
+    # If the site's audit trail has this position, the page omits the events up to it.
+    archived_position: Since8[Position | None] = None
 
 
 class AttemptEvent(Message, frozen=True):

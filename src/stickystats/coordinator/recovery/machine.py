@@ -2,6 +2,7 @@
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.recovery import cold_start, epoch, key_adoption, suspension
+from stickystats.coordinator.recovery.archived_positions import advance_archived_positions
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair.cancellations import recover_cancellations
 from stickystats.coordinator.recovery.repair.entries import (
@@ -66,6 +67,9 @@ class RecoveryMachine(CoordinatorMachine):
             case commands.SettleAttempts() if state.rules_version >= 2:
                 request_repair(state, entry)
                 super()._apply_entry(entry)
+            case commands.CloseBatch() if state.rules_version >= 3:
+                super()._apply_entry(entry)
+                advance_archived_positions(state)
             case commands.StartEpoch():
                 # The test runs in the log too, because a deposed leader lacks the latest position.
                 if self.positions.reveals_rollback(entry.lost_position):

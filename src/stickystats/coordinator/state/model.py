@@ -106,6 +106,15 @@ class Site(msgspec.Struct, forbid_unknown_fields=True):
     is_authority_lost: bool = False
     # By unsettled attempt: its payer at this site's drop, if not `UnsettledAttempt.payer`.
     unsettled_payers: dict[int, str] = {}
+    archived_position: Since8[Position | None] = None  # See `recovery.archived_positions`.
+
+
+class PositionSample(msgspec.Struct, forbid_unknown_fields=True):
+    """See `recovery.archived_positions`."""
+
+    log_sequence: int  # Of its latest check.
+    last_attempt: int
+    positions: dict[str, Position]  # By site.
 
 
 class Invitation(msgspec.Struct, forbid_unknown_fields=True):
@@ -373,6 +382,8 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     repair_failures: Since8[dict[str, str]] = {}  # By site: why a release of it stays lost.
     # Those whose reports a `ConfirmSites` has skipped. Rebooted sites' checks stay open for them.
     skipped_sites: Since8[list[str]] = []
+    position_sample: Since8[PositionSample | None] = None
+    last_archived_attempt: Since8[int] = 0  # Of the sample of the latest `Site.archived_position`.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
     signing_key: Since8[SigningKey | None] = None

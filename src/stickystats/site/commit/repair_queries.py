@@ -126,8 +126,10 @@ class HistoryReader:
     def _list_commits(self, query: recovery.ListCommits) -> recovery.CommitPage:
         audit, has_lost_time = self._machine.audit, self._machine.state.has_lost_time
         events: list[recovery.AttemptEvent] = []
-        size_bytes = 0
-        for index, (sequence, _, encoded) in enumerate(audit.scan(query.start_sequence)):
+        size_bytes, start_sequence = 0, query.start_sequence
+        if (position := query.archived_position) and audit.has_event(position):
+            start_sequence = max(start_sequence, position.sequence + 1)
+        for index, (sequence, _, encoded) in enumerate(audit.scan(start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
                 return recovery.CommitPage(tuple(events), sequence, has_lost_time)
             size_bytes += len(encoded)

@@ -108,10 +108,11 @@ class AuditTrail:
         """Return whether this site once signed `position`, and its chain now lacks it."""
         if position.chain_hash == self._state.chain_hash:
             return False
+        return not self.has_event(position) and self.is_authentic(position)
+
+    def has_event(self, position: Position) -> bool:
         record = self._records.get(AUDIT_PREFIX + position.sequence.to_bytes(8))
-        if record is not None and record.startswith(position.chain_hash):
-            return False
-        return self.is_authentic(position)
+        return record is not None and record.startswith(position.chain_hash)
 
     def is_authentic(self, position: Position) -> bool:
         expected = self._sign_position(position.sequence, position.chain_hash)

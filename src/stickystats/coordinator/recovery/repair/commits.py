@@ -1,7 +1,8 @@
 """Reads from the sites' audit trails the commits of the releases that the archive lacks.
 
 A first pass lists only ids. The second reads each site's commits in the order of its audit trail,
-because the payer of a draw is the one that the first commit with that draw names.
+because the payer of a draw is the one that the first commit with that draw names. Both can skip the
+events up to a site's `archived_position`.
 """
 
 from array import array
@@ -17,7 +18,7 @@ from stickystats.coordinator.recovery.repair.successors import Successors
 from stickystats.coordinator.recovery.repair.tasks import Future, Task, wait_for_result
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
-from stickystats.protocol.messages import Decision
+from stickystats.protocol.messages import Decision, Position
 from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
 from stickystats.query.identity import get_statistic_id
 
@@ -80,8 +81,9 @@ class _SiteIndex:
 
 
 class CommitReader:
-    def __init__(self, run: RepairRun) -> None:
+    def __init__(self, run: RepairRun, skips_archived_events: bool) -> None:
         self._run = run
+        self._skips_archived_events = skips_archived_events
         self._state, self._archive = run.machine.state, run.machine.archive
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
@@ -93,6 +95,7 @@ class CommitReader:
         self.listed_sites: set[str] = set()
         self.truncated_sites: set[str] = set()  # The next run continues with their later commits.
         self.sites_with_lost_time: set[str] = set()
+        self.needs_archived_events = False  # A lost commit can have others among the skipped ones.
 
     def list_commits(self, sites: Iterable[str]) -> Task[None]:
         cursors = {site: 0 for site in sites if site not in self.listed_sites}
@@ -124,6 +127,11 @@ class CommitReader:
                     item for item in page.events if item.supersedes or item.release_id in lost_ids
                 ]
                 event_counts[site] += len(events)
+                self.needs_archived_events |= self._skips_archived_events and any(
+                    item.kind != "vote" and item.attempt <= self._state.last_archived_attempt
+                    for item in events
+                    if item.release_id in lost_ids and self._state.last_archived_attempt
+                )
                 for event in events:
                     self.successors.add_event(site, event, event.release_id in lost_ids)
                     if not event.release_id:
@@ -148,8 +156,16 @@ class CommitReader:
             release.rank = rank
 
     def _request_pages(self, cursors: dict[str, int]) -> Future[dict[str, recovery.CommitPage]]:
-        queries = {site: recovery.ListCommits(cursor) for site, cursor in cursors.items()}
+        queries = {
+            site: recovery.ListCommits(cursor, self._get_skipped_position(site))
+            for site, cursor in cursors.items()
+        }
         return Future(self._run.query_sites(queries, recovery.CommitPage))
+
+    def _get_skipped_position(self, site: str) -> Position | None:
+        is_supported = self._run.services.get_link(site).protocol_version >= 8
+        can_skip = self._skips_archived_events and is_supported
+        return self._state.sites[site].archived_position if can_skip else None
 
     def _select_lost_ids(self, pages: Iterable[recovery.CommitPage]) -> set[bytes]:
         """Look the ids up in the order of the pages, which is nearly that of their records."""

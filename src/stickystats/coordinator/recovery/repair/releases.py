@@ -52,10 +52,11 @@ _Groups = dict[tuple[bytes, tuple[str, ...]], list[_Copy]]
 
 
 class ReleaseCopier:
-    def __init__(self, run: RepairRun) -> None:
+    def __init__(self, run: RepairRun, is_requested: bool) -> None:
+        """A requested repair, or one that must test earlier failures, reads the whole history."""
         self._run = run
         self._state, self._archive = run.machine.state, run.machine.archive
-        self._reader = CommitReader(run)
+        self._reader = CommitReader(run, not (is_requested or self._state.repair_failures))
         self._networks = NetworkFinder(run)
         self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
         self._timeout_causes: dict[tuple[str, str], str] = {}  # Of repeats, by site and dataset.
@@ -69,6 +70,9 @@ class ReleaseCopier:
             yield from self._networks.list_networks(site)
         if reader.releases:
             yield from reader.list_commits(ready_sites)
+        if reader.needs_archived_events:
+            self._reader = CommitReader(self._run, skips_archived_events=False)
+            return (yield from self.copy_releases(sites, ready_sites))
         postponed: _Groups = defaultdict(list)  # Their successors' documents come first.
         next_pages = Future(reader.fetch_next_window())
         while reader.releases:

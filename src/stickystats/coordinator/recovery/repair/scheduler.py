@@ -163,7 +163,7 @@ class RepairScheduler:
         sites = sorted(requested_sites.union(self._due_sites).intersection(ready_sites))
         try:
             yield from copy_datasets(run, sites)
-            copier = ReleaseCopier(run)
+            copier = ReleaseCopier(run, is_requested=bool(requests))
             yield from copier.copy_releases(sites, ready_sites)
             yield from copy_cancellations(run, sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
