@@ -170,6 +170,21 @@ def test_cancellation_has_no_effect_until_the_sites_have_reported(coordinator, i
     assert coordinator.read_document(release_id)
 
 
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_repeated_cancellation_needs_no_site_that_has_reported(coordinator, is_restore):
+    create_analysts(coordinator, "1", "ada")
+    release_id = add_pending_request(coordinator, "ada")
+    command = commands.CancelRelease("ada", release_id)
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore, ABSENT_SITE)
+    finish_repair(coordinator, ABSENT_SITE)
+    assert coordinator.submit(command).refusal.code == "unavailable"
+    finish_repair(coordinator, SITE_NAMES[0])
+    assert coordinator.submit(command).refusal is None
+    assert coordinator.machine.get_visible_release(release_id).refusal.code == "cancelled"
+    account = coordinator.machine.admission.ledger.quotas.get_account("ada", DATASET)
+    assert (account.charged, account.reserved) == (0, 0)
+
+
 @pytest.mark.parametrize("canceller", ["ada", "ben", ADMINISTRATOR])
 def test_cancellation_after_an_epoch_frees_the_key_and_stops_a_late_copy(coordinator, canceller):
     def submit_call(queries, call):

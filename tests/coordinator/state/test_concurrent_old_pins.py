@@ -1,4 +1,4 @@
-"""Two requests that use an old pin at once, after its roster has returned."""
+"""Requests that use an old pin, after its roster has returned."""
 
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from tests.simulation.fixtures import DATASET
@@ -21,3 +21,19 @@ def test_both_requests_are_admitted_under_the_returning_roster():
         if refusal and refusal.code == STALE_SCHEMA:  # The API parses the body again.
             refusal = log.submit_command(build_admit_command(log, body, "ada", None)).refusal
         assert refusal is None
+
+
+def test_pin_of_a_transitional_roster_works_once_its_sites_are_the_members():
+    log = CoordinatorLog()
+    log.create_analyst("ada")
+    log.change_roster(SITES[:2])
+    log.finish_roster_change()
+    log.decide_release(log.admit_count({"rho": "1"}).release_id)
+    log.change_roster((SITES[0], SITES[2]))
+    log.finish_roster_change()
+    [successor] = log.requests.values()
+    log.publish_release(successor.release_id)
+    log.change_roster(SITES[:1])
+    log.finish_roster_change()
+    pin = successor.network_snapshot_id.hex()
+    assert log.admit_count({"rho": "2"}, snapshot=pin).refusal is None

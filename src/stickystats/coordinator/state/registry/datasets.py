@@ -258,7 +258,7 @@ class Registry:
         dataset.missing_sites = self._find_missing_sites(name, roster_id)
         if is_activated:
             if self._state.rules_version >= 3:
-                index_rosters(self._archive, dataset.roster_id, roster_id)
+                index_rosters(self._archive, dataset.roster_id, *proposed_ids)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1
         dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
