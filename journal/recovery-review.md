@@ -60,7 +60,7 @@ No timeout or duration was raised, and no range of seeds was reduced. These chan
 | The model accepted either quota charge for an abandoned pooled release. | Exact, unless there was a rollback |
 | The model excused a lost release although the site's backup had its commit. | Removed |
 | One lock kept sites' rollbacks and reboots from overlapping each other. | Restored |
-| The fault checker excuses a 404 throughout a repair. | Only before the epoch's first 503, or if a site was added |
+| The fault checker excuses a 404 throughout a repair. | Only before the epoch's first 503, or if a site was added. Removed since the [gate](gate.md). |
 | Two planted bugs for void attempts, and `incarnation_reused`, were deleted, although that code remains. | Open for void attempts; `fence_ignored` replaces the third |
 | Three cases were deleted with no replacement: a saved release's key after a rollback, the schema of a dropped site, and the drop of a site that holds a drop. | The first two are restored; the third passes, but was not found in the suite |
 

@@ -22,6 +22,14 @@ leaked token would then stay valid during an outage of half the sites.
 **A drop of an absent site waits for `confirm-sites`.** In B the other sites are on old disks too, and S holds the only trace of their charges.
 A drop would let them spend those again, which [happened](bugs/bug-drop-ends-cold-start.md). The drop still needs nothing from S.
 
+**A site outside the roster holds the only later position.** In A the power fails, and that site is absent. In B the disks are copies, the lost
+entries moved a dataset to that site, and every member is on old disks too or heard nothing since. The coordinator and its members have the same
+bytes in both. A must serve, because a drop exists so that an absent site delays nothing. So B serves until that site connects.
+
+**Reported charges can be too low while a gate is closed.** After a reboot, A is a power failure, in which the accounts are right, and B has
+lost charges that only the absent sites hold. Once an epoch has started, the coordinator knows that it is in B, and could refuse these reads
+instead. That part is a choice, not a necessity: the operator needs the same pages to end the outage, and no request is admitted on them.
+
 ## Two documents for one request
 
 A request is decided on sites a, b and c, and a and b have committed. The coordinator reboots while c is absent, and the operator drops c. In
@@ -47,6 +55,11 @@ Both documents have the same draws of a and b, and nothing is charged twice. A r
 | A coordinator conceals a site's rollback, or it and every site of a release are on old disks. | A network that was switched off at the time of the copies, and one that ran on. A site hears only the coordinator, and must serve in the first. |
 | A saved release is refused after its lost rows are retired. | None: its values are a function of rows that no longer exist. The charges stay, because the site cannot tell whether it had sent its sealed reply. |
 | A dropped site pays for a decided attempt that it never committed, after a reboot of both it and the coordinator. | The power fails before the commit arrives. Or both disks are copied then, the release is published, and the copies boot. The other sites have committed in both, and hold no later log position. A refund in the second would let the site spend a published draw's cost again. |
+| A restored site pays for a decided attempt that the coordinator then loses, or that the operator abandons. | The site is rolled back just before the commit arrives, or just after it has sent its sealed reply. The coordinator's leader then fails, so no log has that reply, and every other site has committed in both. In the second the values can be opened, so a refund would let them be spent again. |
+| A site and the coordinator lose the same interval. The steward must state what it spent, the site refuses draws until then, and that interval's releases and settings are lost. | Both fail before the site's commit or its steward's change, or after it. Other members can show that an attempt was decided, but not that this site committed, and they never see its settings. Datasets without those members leave no trace at all. Serving at once would overspend in the second, and publishing would break P1 in the first. |
+| That site is asked again if the coordinator is rolled back during its restore. | The site read its history from the restored log, or from the lost one, which had further charges. Its ledger after the restore is complete only in one of them. |
+| An attempt gets a retryable refusal after a site's rollback, although that site would now accept it. | The site had voted no, and the others have aborted. Or the prepare never reached it. Its disk is the same, and an abort is final at the others, so only a new attempt can succeed. It costs nothing. |
+| A request that an epoch aborts pays quota for the draws that some sites had committed. | The last site's commit is lost with its disk, and the analyst has the document. Or that site never committed. While that site is absent or restored, the coordinator sees the same commits. A free first case would let the quota be spent twice. Where the site can deny the commit, the charge is a choice: the other sites' budgets have paid, and sending the request again charges those draws no second time. |
 | A steward's unconfirmed change, refusals and actors are missing after a site's rollback. | One in which they happened, and one in which they did not. The coordinator had logged neither. |
 | A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. |
 | A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |
@@ -54,6 +67,16 @@ Both documents have the same draws of a and b, and nothing is charged twice. A r
 | Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Sites never receive them, so every surviving byte is the same without them. |
 | A release gets 404 if the backup predates its dataset and the invitation of each of its sites, until one of them is invited again. | The backup is restored after an idle time, or after new sites have published on a new dataset. No site that the backup names has heard of them. The new sites' certificates are as unknown as a stranger's, and those sites can be down. In the first history an unknown id must get 404, since a client resends a lost request only then. |
 | A release is gone if a member never returns, or has lost its draws and its rows. | The document needs that member's values and signature, which no other site receives. |
+
+## Limits without such an argument
+
+These are choices. A design exists that removes each, and was not built.
+
+| Limit | What would remove it |
+|---|---|
+| A commit that a site's restore copied has no margin's site count. | Signing the whole decision for a restore, not only each draw's payer. A commit from before 0.7.0 has no such record anywhere. |
+| A cheating coordinator can present a setting that the restored site had signed and withdrawn. | A second party that stores the site's position. The site alone cannot tell that history from one without the withdrawal. |
+| One site can add a schema version or a dataset in a repair. | Signing each schema and lineage when it is offered. Sites hold unsigned ones from earlier versions. |
 
 ## Tests that assert the limits
 
