@@ -17,8 +17,8 @@ releases at no cost.
 
 - **An index by attempt number,** so that a repair could skip the history before the backup (commit 1d825936). A review
   (a model) and the simulator both lost releases with it. A new leader raises the numbers before it detects old disks,
-  and numbers do not order two branches of the log. It was removed: a repair reads every audit trail from its start, so
-  the time for which a dataset is closed grows with the history. An index by log position was not tried.
+  and numbers do not order two branches of the log. It was removed, and [sampled positions](repair-speed.md#skipping-the-archived-prefix)
+  replaced it later.
 - **Taking a payer when a record is read.** One site could then name the payer of another release. Records are now
   checked against their release id first.
 - **One run for all connected sites.** A dropped site with endless pages kept every dataset closed. A run now restarts
