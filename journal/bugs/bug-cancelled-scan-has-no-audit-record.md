@@ -17,7 +17,23 @@ during the site's delay. The site had read the rows, and its audit trail had no 
 The first attempt reused `ABORTED_REFUSAL`. Recovery reads that value on an attempt with draws as an earlier yes vote, so the no
 vote has its own.
 
-**What remains.** If the leader fails during the evaluation, and the abort reaches the next leader before the prepare does, there is
-no record.
+## After a change of leader
 
-**Test.** `tests/site/test_cancelled_evaluations.py`
+**Symptom.** The leader failed during the evaluation, and the next one got only the abort. So there was no record.
+
+**Fix.** The coordinator's abort has the request, if any leader of the coordinator may have sent its prepare. The site records it
+without validation, which can take 0.3 s per MiB or be postponed, and an abort must not wait. The same function now records an
+evaluation that a floor closes, as after a coordinator's rollback, which left no record even without a failure of the site.
+
+| Option | Why not |
+|---|---|
+| Log each request beside its scan | One more entry per call in the main job, and a leader that is cut off scans until it steps down. |
+| Copy each prepare to the followers | It is volatile, so a site of one replica or a restart of all loses it. |
+
+**Cost.** None for a release that is not withdrawn. An abort can be as large as its prepare. A site that was down when the prepare
+was sent also records the request.
+
+**What remains.** The leader fails during the evaluation, and no abort has the request: the site is dropped, or the coordinator is
+rolled back, has protocol version 7 or cheats. Only a serial write before every scan covers those.
+
+**Test.** `tests/site/test_cancelled_evaluations.py`, with an expected failure for what remains

@@ -1,7 +1,8 @@
 """A prepare that a follower drafts has the outcome that the leader alone would give it."""
 
+import itertools
 import re
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from operator import itemgetter
@@ -141,9 +142,9 @@ def test_leader_takes_a_call_back_and_ignores_its_late_drafts(leader, follower, 
     assert len(leader.log) == entry_count
 
 
-def create_call(request_count, statistic_count=1):
+def create_call(request_count, statistic_count=1, is_heavy=False):
     request = SimpleNamespace(definitions=[b"{}"] * statistic_count)
-    return SimpleNamespace(dataset=DATASET, requests=[request] * request_count)
+    return SimpleNamespace(dataset=DATASET, requests=[request] * request_count, is_heavy=is_heavy)
 
 
 def count_calls(get_duration_ms, interval_ms, request_count=2, slow_names=(), burst_count=0):
@@ -266,26 +267,68 @@ def test_late_call_is_repeated_only_once_the_leader_would_be_faster():
     assert local_ids[2:] == [b"b", b"c"]
 
 
+def run_overload(lost_index=None):
+    """Return when the leader repeats each call. Each replica has 60 open, and takes 0.5 s each."""
+    group, repeat_times_ms, queues = Replica(), {}, defaultdict(deque)
+    delegator, indexes, now_ms = delegation.Delegator(group, b"nonce"), itertools.count(), 0
+
+    def record_repeat(index, drafts):
+        if not drafts:
+            repeat_times_ms[index] = now_ms
+
+    def start_call(index):
+        group.outbox.clear()
+        call_id, callback = index.to_bytes(2), partial(record_repeat, index)
+        delegator.delegate_call(call_id, create_call(2), b"", 0, now_ms, callback)
+        if not group.outbox:
+            del repeat_times_ms[index]
+            queues["leader"].append((call_id, b""))
+        elif index != lost_index:
+            [(name, payload)] = group.outbox
+            message = msgpack.decode(payload, type=delegation.DelegatedPrepare)
+            queues[name].append((call_id, message.ticket))
+
+    for now_ms in range(0, 120_000, 500):
+        while sum(map(len, queues.values())) < 180:
+            start_call(next(indexes))
+        for call_id, ticket in [queue.popleft() for queue in queues.values() if queue]:
+            delegator.receive_drafts(delegation.Drafts(ticket, {0: None}), now_ms)
+            delegator.finish_call(call_id, now_ms)
+        delegator.cancel_late_delegations(now_ms)
+    return repeat_times_ms
+
+
+def test_backlog_of_30_s_repeats_no_call_of_a_follower_that_returns_drafts():
+    assert run_overload() == {}
+
+
+def test_lost_call_is_repeated_although_its_follower_returns_later_drafts():
+    [(index, repeat_ms)] = run_overload(lost_index=2).items()
+    assert index == 2 and repeat_ms <= 30_000 + 2 * delegation.MAX_DELEGATION_AGE_MS + 1000
+
+
+@pytest.mark.parametrize(
+    "backlog_call", [create_call(2, MAX_LIGHT_STATISTICS + 1), create_call(2, is_heavy=True)]
+)
 @pytest.mark.parametrize(
     ("statistic_count", "timeout_ms"), [(1, 2000), (MAX_LIGHT_STATISTICS + 1, 10_000)]
 )
 def test_heavy_backlog_postpones_only_a_heavy_repeat_and_for_a_bounded_time(
-    statistic_count, timeout_ms
+    backlog_call, statistic_count, timeout_ms
 ):
     group, local_ids = Replica(), []
     delegator = delegation.Delegator(group, b"nonce")
 
-    def delegate_test_call(call_id, statistic_count):
-        call = create_call(2, statistic_count)
+    def delegate_test_call(call_id, call):
         delegator.delegate_call(call_id, call, b"", 0, 0, lambda _: local_ids.append(call_id))
 
     group.slow_names = set(group.peer_names)
     for index in range(60):
-        delegate_test_call(index.to_bytes(), MAX_LIGHT_STATISTICS + 1)
+        delegate_test_call(index.to_bytes(), backlog_call)
     for call_id in (light_ids := (b"light 1", b"light 2")):
-        delegate_test_call(call_id, 1)  # A backlog, so that the next light call is delegated too.
+        delegate_test_call(call_id, create_call(2))  # So the next light call is delegated too.
     group.slow_names = set()
-    delegate_test_call(b"blocked", statistic_count)
+    delegate_test_call(b"blocked", create_call(2, statistic_count))
     for call_id in light_ids:
         delegator.finish_call(call_id, 100)
     delegator.cancel_late_delegations(timeout_ms - delegation.RECHECK_INTERVAL_MS)

@@ -9,6 +9,7 @@ import numpy as np
 
 from stickystats.protocol.messages import ABORTED
 from stickystats.protocol.times import format_time
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import list_drawn_ids
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic
@@ -130,12 +131,20 @@ def describe_record(record: AuditRecord) -> dict[str, Any]:
         "analyst": request.analyst if event.kind in REQUEST_KINDS else "",
         "purpose": request.purpose,
         "cost": get_charge(event),
-        "statistics": [describe_statistic(decode_statistic(item)) for item in request.definitions],
+        "statistics": list(map(_describe_definition, request.definitions)),
         "detail": event.detail,
         "release": event.release_id.hex(),
         "chain_hash": record.chain_hash.hex(),
         "actor": request.analyst,
     }
+
+
+def _describe_definition(definition: bytes) -> str:
+    """A request that was aborted before the vote is recorded without validation."""
+    try:
+        return describe_statistic(decode_statistic(definition))
+    except InvalidRequest:
+        return "an invalid definition"
 
 
 def get_charge(event: AuditEvent) -> str:

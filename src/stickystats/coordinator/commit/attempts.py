@@ -21,6 +21,8 @@ from stickystats.query.statistics.pooled import read_mechanism
 class Attempt:
     request: Request
     is_heavy: bool
+    # It was withdrawn after a leader may have sent its prepare. Its abort has the request.
+    may_be_unaudited: bool = False
     phase: Phase = TRANSITIONS["queued"]["activated"]
     started_ms: float | None = None  # When it left `batching` for its prepare.
     call_id: bytes = b""  # Of its latest round.

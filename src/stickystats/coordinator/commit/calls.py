@@ -42,10 +42,27 @@ class CallBuilder:
                 encoded = self._archive.get_network(network_id).encoded
                 self._network_digests[network_id] = messages.get_network_digest(encoded)
 
-    def create_prepare(self, batch: list[Attempt], links: Links, time_ms: int) -> messages.Prepare:
-        digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
+    def create_prepare(
+        self,
+        batch: list[Attempt],
+        links: Links,
+        time_ms: int,
+        aborting_attempts: tuple[int, ...] = (),
+    ) -> messages.Prepare:
         dataset = batch[0].request.dataset
-        requests = tuple(
+        return messages.Prepare(
+            dataset,
+            self._get_floor(dataset, links),
+            self._create_requests(batch),
+            get_schema_versions(self._state.datasets[dataset]),
+            time_ms,
+            batch[0].is_heavy,
+            aborting_attempts,
+        )
+
+    def _create_requests(self, batch: list[Attempt]) -> tuple[messages.ReleaseRequest, ...]:
+        digests = {} if any(item.needs_full_network for item in batch) else self._network_digests
+        return tuple(
             messages.ReleaseRequest(
                 request.attempt,
                 request.release_id,
@@ -60,10 +77,6 @@ class CallBuilder:
                 restrictions=request.restrictions,
             )
             for request in (attempt.request for attempt in batch)
-        )
-        versions = get_schema_versions(self._state.datasets[dataset])
-        return messages.Prepare(
-            dataset, self._get_floor(dataset, links), requests, versions, time_ms=time_ms
         )
 
     def create_commit(self, batch: list[Attempt], collectors: tuple[str, ...]) -> messages.Commit:
@@ -98,6 +111,7 @@ class CallBuilder:
             self._get_floor(dataset, links),
             tuple(request.attempt for request in reopened),
             self._sign_member_payers(reopened, links),
+            requests=self._create_requests([item for item in batch if item.may_be_unaudited]),
         )
 
     def create_settlement_aborts(self, site: str) -> Iterator[messages.Abort]:

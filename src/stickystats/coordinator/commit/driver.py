@@ -160,7 +160,8 @@ class Driver:
     def _start_phase(self, batch: list[Attempt]) -> None:
         phase, links = batch[0].phase, self.queue.get_links(batch[0].request)
         if phase in ("screening", "preparing"):
-            call = self.calls.create_prepare(batch, links, self.publisher.get_time_ms())
+            time_ms, numbers = self.publisher.get_time_ms(), self.queue.list_aborting_attempts()
+            call = self.calls.create_prepare(batch, links, time_ms, numbers)
             if phase == "screening":
                 sites = batch[0].screening_sites
                 links = tuple(link for link in links if link.name in sites) or links

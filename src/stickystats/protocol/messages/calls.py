@@ -44,13 +44,19 @@ class ReleaseRequest(Message, frozen=True):
     restrictions: Annotated[tuple[Restriction, ...], msgspec.Meta(max_length=MAX_MEMBERS)] = ()
 
 
+ReleaseRequests = Annotated[tuple[ReleaseRequest, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
+
+
 class Prepare(Message, frozen=True, tag=1):
     dataset: Name
     floor: Number  # Every attempt of this dataset with a lower number is closed.
-    requests: Annotated[tuple[ReleaseRequest, ...], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
+    requests: ReleaseRequests
     # By the digest of a schema: the coordinator's first version that has all of its values.
     schema_versions: dict[Digest, Number] = msgspec.field(default_factory=dict)
     time_ms: Number = 0  # Unix time at the coordinator, in case the site's clock is behind.
+    is_heavy: Since8[bool] = False  # For scheduling. A site counts values only as it validates.
+    # Their aborts are in progress, so a period cap may soon regain what they have reserved.
+    aborting_attempts: Since8[tuple[Number, ...]] = ()
 
     @property
     def attempts(self) -> tuple[int, ...]:
@@ -78,6 +84,8 @@ class Abort(Message, frozen=True, tag=3):
     reopened_attempts: Since8[tuple[Number, ...]] = ()
     # By site and reopened attempt. The site stores its own if it charges the attempt.
     payers: Since8[dict[Name, dict[Number, SignedPayers]]] = msgspec.field(default_factory=dict)
+    # Those of `attempts` that a site's earlier leader may have evaluated without logging a vote.
+    requests: Since8[ReleaseRequests] = ()
 
 
 CallBody = Prepare | Commit | Abort

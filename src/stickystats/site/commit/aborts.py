@@ -1,42 +1,40 @@
 """The log entries for an abort, and the answer to it."""
 
-from collections.abc import Iterable, Iterator, Sequence
-
-from msgspec.structs import replace
+from collections.abc import Iterable
+from itertools import chain
 
 from stickystats.protocol import messages
-from stickystats.protocol.messages import Abort, CallBody, Prepare, Refusal
-from stickystats.site.commit.jobs import DrawJob
-from stickystats.site.commit.votes.planning import PreparePlanner
-from stickystats.site.state.commands import AbortAttempt, PrepareAttempt
+from stickystats.protocol.messages import Abort, CallBody, Prepare, ReleaseRequest
+from stickystats.site.state.commands import AbortAttempt
 from stickystats.site.state.model import Dataset
 
-INTERRUPTED_REFUSAL = Refusal(messages.ABORTED, "the attempt was aborted before the vote")
 
+def list_unaudited_requests(
+    dataset: Dataset, call: Prepare | Abort, pending_calls: Iterable[CallBody]
+) -> list[ReleaseRequest]:
+    """Return the requests without a vote that `call` closes, and that may have been evaluated.
 
-def refuse_evaluated_attempts(
-    dataset: Dataset,
-    abort: Abort,
-    unlogged_calls: Iterable[tuple[CallBody, Sequence[object]]],
-    planner: PreparePlanner,
-    time_ms: int,
-) -> Iterator[PrepareAttempt]:
-    """Yield a no vote on each attempt in `abort` that this site may have started to evaluate.
-
-    Only a vote puts the analyst and the definitions into the audit trail. Each of `unlogged_calls`
-    has its steps, unless a follower is evaluating it.
+    Only a vote puts the analyst and the definitions into the audit trail. This leader has its own
+    evaluations in `pending_calls`, and an abort lists those of any leader.
     """
-    numbers = set(abort.attempts) - dataset.in_doubt_draws.keys()
-    for body, steps in unlogged_calls:
-        if not isinstance(body, Prepare) or body.dataset != abort.dataset:
-            continue
-        requests = tuple(request for request in body.requests if request.attempt in numbers)
-        for step in steps or planner.plan_call(replace(body, requests=requests), time_ms, {}):
-            entry = step.entry if isinstance(step, DrawJob) else step
-            if not isinstance(entry, PrepareAttempt) or entry.attempt not in numbers:
-                continue
-            if not (entry.supersedes or entry.signed_attempt):  # Otherwise it has voted before.
-                yield replace(entry, refusal=INTERRUPTED_REFUSAL)
+    numbers, requests = (set(call.attempts), call.requests) if isinstance(call, Abort) else ((), ())
+    batches = [
+        other.requests
+        for other in pending_calls
+        if isinstance(other, Prepare) and other.dataset == call.dataset
+    ]
+    floor = min((call.floor, *call.attempts))
+    closed_requests = {
+        request.attempt: request
+        for request in chain(requests, *batches)
+        if request.attempt < floor or request.attempt in numbers
+    }
+    return [
+        request
+        for number, request in closed_requests.items()
+        if not (dataset.has_vote(number) or number in dataset.in_doubt_draws)
+        and not request.vote_signatures  # A rollback has lost its vote.
+    ]
 
 
 def plan_abort(

@@ -249,7 +249,7 @@ class Participant:
         elif not isinstance(message, Drafts):
             self._forwarder.receive_message(name, message)
         elif self._responder is not None:
-            self._responder.delegator.receive_drafts(message)
+            self._responder.delegator.receive_drafts(message, self._now_ms)
 
     def submit(
         self,

@@ -5,7 +5,7 @@ majority of replicas before it leaves, a repeated or regrouped call gets the sam
 deposed leader can repeat old answers but never make up new ones.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
-from stickystats.site.commit.aborts import get_abort_outcomes, plan_abort, refuse_evaluated_attempts
+from stickystats.site.commit.aborts import get_abort_outcomes, list_unaudited_requests, plan_abort
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
@@ -28,6 +28,7 @@ from stickystats.site.state.commands import (
     AnyAttemptEntry,
     AttemptBatch,
     CommitAttempt,
+    PrepareAttempt,
 )
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
@@ -191,10 +192,6 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            calls = [
-                (call.body, call.steps) for call in self._calls.values() if not call.is_proposed
-            ]
-            pending.steps += refuse_evaluated_attempts(dataset, body, calls, self._planner, time_ms)
             site = self._machine.name
             pending.steps += plan_abort(site, dataset, body, time_ms, pending.is_below_floor)
         self._log_call(pending)
@@ -218,11 +215,19 @@ class Responder:
             pending.is_proposed = True
             if pending.is_repeat:
                 entries = tuple(replace(entry, is_repeat=True) for entry in entries)
+            elif not isinstance(pending.body, Commit):
+                entries = (*self._plan_interrupted_votes(pending.body), *entries)
             self._propose(
                 AttemptBatch(self._get_time_ms(), pending.call_id, entries, pending.log_position)
             )
         else:
             self._finish_call(pending)
+
+    def _plan_interrupted_votes(self, body: Prepare | Abort) -> Iterator[PrepareAttempt]:
+        dataset = self._machine.state.datasets[body.dataset]
+        calls = [it.body for it in self._calls.values() if not (it.is_proposed or it.is_repeat)]
+        for request in list_unaudited_requests(dataset, body, calls):
+            yield self._planner.plan_interrupted_vote(body.dataset, request, self._get_time_ms())
 
     def _finish_call(self, pending: _PendingCall) -> None:
         call_id, body = pending.call_id, pending.body

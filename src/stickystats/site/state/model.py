@@ -134,6 +134,9 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     def is_closed(self, number: int) -> bool:
         return self.is_forgotten(number) or self.is_closed_by_restore(number)
 
+    def has_vote(self, number: int) -> bool:
+        return number in self.attempts or self.is_closed(number)
+
     def is_closed_by_restore(self, number: int) -> bool:
         """Return whether `number` is in a closed range, and has no outcome at this site."""
         index = bisect_left(self.closed_ranges, (number + 1,))

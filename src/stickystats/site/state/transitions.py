@@ -15,6 +15,7 @@ Obstacle = Literal[
     "network_unknown",
     "validation_pending",
     "predates_restore",
+    "period_cap_reserved",
     "job_incomplete",
     "protocol_outdated",
     "store_lost",
@@ -39,6 +40,7 @@ _ANY_VOTE: dict[Obstacle, Literal["postponed", "refused"]] = {
     "network_unknown": "postponed",  # The call has only the digest of the network snapshot.
     "validation_pending": "postponed",  # A worker process is checking the request.
     "predates_restore": "postponed",  # The call can lack the signature of a lost yes vote.
+    "period_cap_reserved": "postponed",  # An abort that is in progress may free enough of it.
     "job_incomplete": "postponed",  # This replica lacks the store, the vocabulary or a worker.
     "drifted": "refused",
     "codes_undotted": "refused",

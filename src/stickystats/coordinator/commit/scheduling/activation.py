@@ -52,6 +52,8 @@ class AttemptQueue:
         self.active: dict[int, Attempt] = {}  # By number.
         self.refusing_sites: RefusingSites = {}
         self.may_activate = False
+        # The open attempts whose prepare this leader or an earlier one may have sent.
+        self._sent_numbers = {request.attempt for request in self._state.requests.values()}
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
             if request.attempt:
                 self.add_request(request, now_ms)
@@ -71,6 +73,7 @@ class AttemptQueue:
             self._schedulers[request.dataset].add(request, now_ms)
         else:
             self.backlog.remove(request)
+            self._sent_numbers.discard(request.attempt)
         if (attempt := self.active.pop(request.attempt, None)) is not None:
             attempt.is_open = False
             self._batchers[attempt.is_heavy].remove_attempt(attempt)
@@ -99,6 +102,11 @@ class AttemptQueue:
             name: backlog.get_floor(name) if backlog.has_attempts(name) else next_attempt
             for name in self._state.datasets
         }
+
+    def list_aborting_attempts(self) -> tuple[int, ...]:
+        """Return those whose abort waits for no other attempt, so that a prepare can await it."""
+        items = self.active.items()
+        return tuple([key for key, it in items if it.request.withdrawal or it.phase == "aborting"])
 
     def can_resume(self, request: Request) -> bool:
         """Return whether the attempt starts at its commit, as its first leader would go on.
@@ -134,7 +142,9 @@ class AttemptQueue:
             assert request is not None
             checked_links = links
             is_heavy = scheduler.start(request, len(links), self.can_resume(request)) != "light"
-            attempt = self.active[request.attempt] = Attempt(request, is_heavy)
+            was_sent = request.attempt in self._sent_numbers or request.supersedes
+            may_be_unaudited = bool(request.withdrawal and was_sent)
+            attempt = self.active[request.attempt] = Attempt(request, is_heavy, may_be_unaudited)
             self._batchers[attempt.is_heavy].add_attempt(attempt)
 
     def _start_attempts(self, batcher: Batcher, now_ms: float) -> list[Attempt]:
@@ -151,6 +161,7 @@ class AttemptQueue:
             if attempt.request.withdrawal:
                 attempt.advance_phase("withdrawn")
                 continue
+            self._sent_numbers.add(attempt.request.attempt)
             key = (attempt.request.dataset, attempt.request.analyst)
             if key in self.refusing_sites and not attempt.request.supersedes:
                 attempt.screening_sites = self.refusing_sites[key]

@@ -31,7 +31,8 @@ DECAY_TIME_MS = 20_000.0  # Of an unused replica's mean duration, so that it is 
 # For a lost message. The leader notices a slow or silent follower much sooner.
 TIMEOUT_MS = 2000.0
 RECHECK_INTERVAL_MS = 100.0  # After the timeout, while the leader would take even longer.
-MAX_DELEGATION_AGE_MS = 10_000.0  # The leader then repeats the call, whatever its own backlog.
+# After this time without progress, the leader repeats a call whatever its own backlog.
+MAX_DELEGATION_AGE_MS = 10_000.0
 
 
 class DelegatedPrepare(Message, frozen=True, tag=4):
@@ -51,6 +52,7 @@ class _Delegation:
     own_queue: "_CallQueue"  # The leader's, in case it repeats the call.
     call_id: bytes
     start_ms: float
+    progress_ms: float  # When the follower last finished a call that this one may have waited for.
     deadline_ms: float
     callback: Callable[[dict[int, Draft]], None]
 
@@ -107,8 +109,8 @@ class Delegator:
         # A delay for events can outlast the timeout, and the leader would then scan again.
         if any(has_events(item) for request in call.requests for item in request.definitions):
             return callback({})
-        # `value_count` is unknown before validation, so a call with many values counts as light.
-        is_heavy = any(is_heavy_release(item.definitions, value_count=0) for item in call.requests)
+        # A coordinator of protocol version 7 does not set `is_heavy`.
+        is_heavy = call.is_heavy or any(is_heavy_release(it.definitions, 0) for it in call.requests)
         queues = self._queues[call.dataset, is_heavy]
         follower = None if self._is_unloaded(call) else self._choose_follower(queues, now_ms)
         self._enqueue_call(call_id, queues[follower], now_ms)
@@ -116,7 +118,7 @@ class Delegator:
             return callback({})
         self._ticket_count += 1
         ticket = self._leader_nonce + self._ticket_count.to_bytes(8)
-        fields = (follower, queues[None], call_id, now_ms, now_ms + TIMEOUT_MS, callback)
+        fields = (follower, queues[None], call_id, now_ms, now_ms, now_ms + TIMEOUT_MS, callback)
         self._delegations[ticket] = _Delegation(*fields)
         message = DelegatedPrepare(ticket, time_ms, encoded_body)
         self._group.send_to_replica(follower, encode(message))
@@ -126,9 +128,17 @@ class Delegator:
         if queue := self._queues_by_call_id.pop(call_id, None):
             queue.finish_call(call_id, now_ms)
 
-    def receive_drafts(self, message: Drafts) -> None:
-        if delegation := self._delegations.pop(message.ticket, None):
-            delegation.callback(message.drafts)
+    def receive_drafts(self, message: Drafts, now_ms: float) -> None:
+        if (finished := self._delegations.pop(message.ticket, None)) is None:
+            return
+        for other in self._delegations.values():
+            is_same_queue = (
+                other.follower == finished.follower and other.own_queue is finished.own_queue
+            )
+            # A much later call does not count, or a lost message would never be repeated.
+            if is_same_queue and finished.start_ms < other.start_ms + MAX_DELEGATION_AGE_MS:
+                other.progress_ms = now_ms
+        finished.callback(message.drafts)
 
     def cancel_late_delegations(self, now_ms: float) -> None:
         """In an overload every call is late, and to repeat one would only delay it further."""
@@ -136,12 +146,14 @@ class Delegator:
             own_queue = delegation.own_queue
             if is_late := now_ms >= delegation.deadline_ms:
                 delegation.deadline_ms = now_ms + RECHECK_INTERVAL_MS
-                max_age_ms = min(own_queue.estimate_duration_ms(now_ms), MAX_DELEGATION_AGE_MS)
-                is_late = now_ms - delegation.start_ms >= max_age_ms
+                is_late = (
+                    now_ms - delegation.start_ms >= own_queue.estimate_duration_ms(now_ms)
+                    or now_ms - delegation.progress_ms >= MAX_DELEGATION_AGE_MS
+                )
             if is_late or self._group.is_replica_slow(delegation.follower):
                 self.finish_call(delegation.call_id, now_ms)
                 self._enqueue_call(delegation.call_id, own_queue, now_ms)
-                self.receive_drafts(Drafts(ticket, {}))
+                self._delegations.pop(ticket).callback({})
 
     def get_deadline_ms(self) -> float:
         return min([item.deadline_ms for item in self._delegations.values()], default=math.inf)

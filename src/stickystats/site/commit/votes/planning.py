@@ -3,7 +3,9 @@
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group
-from stickystats.protocol.messages import Prepare, Refusal, ReleaseRequest
+from stickystats.protocol.messages import ABORTED, Prepare, Refusal, ReleaseRequest
+from stickystats.protocol.policy import check_period_cap
+from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.commit.votes.checks import CheckRunner, ValidationPostponed
@@ -13,23 +15,29 @@ from stickystats.site.commit.votes.requests import (
     get_validator,
     select_vocabularies,
 )
-from stickystats.site.state.commands import PrepareAttempt
+from stickystats.site.state.commands import PrepareAttempt, RequestedDraw
 from stickystats.site.state.draws import are_draws_charged
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.model import Dataset
+from stickystats.site.state.spending import get_period_spending
 from stickystats.versions import get_required_version
 
 ENDED_REQUEST_REFUSAL = Refusal(
     "site_policy", "the request ended unpublished before a rollback; send it again"
 )
+INTERRUPTED_REFUSAL = Refusal(ABORTED, "the attempt was aborted before the vote")
 # The entry that records a vote, or the job that it waits for, or `None` for no new vote.
 PrepareStep = PrepareAttempt | DrawJob | None
 # A follower's entry with its values, and the fingerprint of the rows that it scanned.
 Draft = tuple[PrepareAttempt, bytes]
 
 
-def _has_vote(dataset: Dataset, attempt: int) -> bool:
-    return attempt in dataset.attempts or dataset.is_closed(attempt)
+def _awaits_refund(dataset: Dataset, call: Prepare, added_cost: int, time_ms: int) -> bool:
+    """Return whether the period cap lacks `added_cost`, and an abort in progress may free it."""
+    spending = get_period_spending(dataset, time_ms // MILLISECONDS_PER_DAY)
+    attempts = filter(None, map(dataset.attempts.get, call.aborting_attempts))
+    is_exceeded = check_period_cap(dataset.policy, dataset.unit, added_cost, spending) is not None
+    return is_exceeded and any(attempt.state == "prepared" for attempt in attempts)
 
 
 class PreparePlanner:
@@ -51,7 +59,7 @@ class PreparePlanner:
         for index, request in enumerate(map(self._resolve_request, call.requests)):
             if request is None:
                 steps.append(plan_obstacle("network_unknown"))
-            elif _has_vote(dataset, request.attempt):
+            elif dataset.has_vote(request.attempt):
                 steps.append(None)
             elif index not in drafts or not self._is_draft_valid(dataset, request, *drafts[index]):
                 steps.append(self.plan_request(dataset, call, request, time_ms))
@@ -72,7 +80,26 @@ class PreparePlanner:
     def has_vote(self, entry: PrepareAttempt) -> bool:
         """Valid on any thread."""
         dataset = self._machine.state.datasets.get(entry.dataset)
-        return dataset is not None and _has_vote(dataset, entry.attempt)
+        return dataset is not None and dataset.has_vote(entry.attempt)
+
+    def plan_interrupted_vote(
+        self, dataset_name: str, request: ReleaseRequest, time_ms: int
+    ) -> PrepareAttempt:
+        """Return a no vote that records `request`. An abort cannot wait for its validation."""
+        network = self._machine.networks.resolve_network(request.network_snapshot)
+        return PrepareAttempt(
+            time_ms,
+            dataset_name,
+            request.attempt,
+            floor=0,
+            release_id=request.release_id,
+            analyst=request.analyst,
+            purpose=request.purpose,
+            supersedes=(),
+            snapshot=self._validator.find_snapshot(network or b""),
+            draws=tuple(RequestedDraw(b"", item, "0", ()) for item in request.definitions),
+            refusal=INTERRUPTED_REFUSAL,
+        )
 
     def _resolve_request(self, request: ReleaseRequest) -> ReleaseRequest | None:
         network = self._machine.networks.resolve_network(request.network_snapshot)
@@ -135,6 +162,8 @@ class PreparePlanner:
             entry = ledger.doubts.find_lost_vote(dataset, entry, signatures, proofs) or entry
         # Checked again when the entry is applied. Here it only saves a scan.
         refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
+        if refusal is not None and _awaits_refund(dataset, call, added_cost, time_ms):
+            return plan_obstacle("period_cap_reserved")
         if refusal is not None:
             return replace(entry, refusal=refusal)
         fingerprint = snapshot.fingerprint

@@ -103,6 +103,13 @@ class RequestValidator:
         entry = PrepareAttempt(*fields, restricted_ids=restricted_ids, coordinator_day=day)
         return entry, statistics
 
+    def find_snapshot(self, encoded_network: bytes) -> str:
+        """Return this site's snapshot id in `encoded_network`, or "" if that is invalid."""
+        try:
+            return self._resolve_snapshot(encoded_network)[1]
+        except (ValueError, *DECODE_ERRORS):
+            return ""
+
     def _find_event_reads(
         self,
         dataset: Dataset,
