@@ -20,7 +20,7 @@ forget that. A revocation must work at once, so only its sweep waits.
 ## Cost in availability
 
 - After a reboot, a new request is not queued. A `POST` waits up to 30 s for the members' reports, and then gets 503. It could not have started earlier.
-- An unknown or refused id has no dataset, so it gets 503 while any dataset's gate is closed. A revocation's sweep waits for every dataset too.
+- An unknown or refused id has no dataset, so it gets 503 while any dataset's gate is closed.
 - A cancellation waits until one of its sites has logged a later position. The leader asks for that site's status in 100 ms. With all of its
   sites down, the request is cancelled, but the call gets 503.
 - An invalid request gets 503 until the members have reported, since a lost schema version can have its columns.

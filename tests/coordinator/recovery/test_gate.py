@@ -215,6 +215,35 @@ def test_revocation_takes_effect_once_the_sites_have_reported(coordinator):
     assert coordinator.machine.get_visible_release(release_id).refusal.code == "cancelled"
 
 
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_revocation_waits_only_in_the_closed_dataset(coordinator, is_restore):
+    create_analysts(coordinator, "1", "ada")
+    members = SITE_NAMES[:2]
+    coordinator.apply_command(commands.CreateDataset(bytes(32), SECOND_SCHEMA, "rho", members))
+    coordinator.approve_offers(*members)
+    for site in members:
+        coordinator.publish_snapshot(site, "s0", dataset=SECOND_DATASET)
+    paused_id = add_pending_request(coordinator, "ada")
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore, ABSENT_SITE)
+    finish_repair(coordinator, ABSENT_SITE)
+    assert coordinator.submit(commands.ConfirmToken(ADMINISTRATOR)).refusal is None
+    old_command, new_command = (
+        create_admit_command("ada", [query], dataset=SECOND_DATASET) for query in (FIRST, SECOND)
+    )
+    old_id = coordinator.submit(old_command).release_id
+    for token_hash in (None, b"replacement"):
+        assert coordinator.submit(commands.SetToken("ada", token_hash)).refusal is None
+    assert coordinator.machine.get_visible_release(old_id).refusal.code == "cancelled"
+    outcome = coordinator.submit(new_command)
+    assert outcome.refusal is None
+    assert coordinator.machine.get_visible_release(paused_id).active_requesters
+    with coordinator.withhold_calls(Prepare, *SITE_NAMES):
+        finish_repair(coordinator)
+    finish_repair(coordinator)
+    assert coordinator.machine.get_release(paused_id).refusal.code == "cancelled"
+    assert coordinator.read_document(outcome.release_id)
+
+
 def test_site_confirms_a_cancellation_before_its_next_routine_status(coordinator):
     release_id = add_pending_request(coordinator)
     disks, application = coordinator.copy_disks(), coordinator.application

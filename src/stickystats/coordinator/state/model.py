@@ -166,6 +166,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
     # Dropped under a standing approval, and still in the roster that some steward approved.
     missing_sites: Since8[tuple[str, ...]] = ()
+    revocation_sweeps: Since8[dict[str, Sweep]] = {}  # By analyst; see `admission.cancellation`.
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -366,7 +367,7 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
-    revocation_sweeps: dict[str, Sweep] = {}  # By analyst; see `admission.cancellation`.
+    revocation_sweeps: dict[str, Sweep] = {}  # As in `Dataset`, up to `rules_version` 2.
     cancellations: Since8[CancellationLists] = {}  # See `recovery.repair.cancellations`.
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback of version 0.6.0 lost.
@@ -424,6 +425,11 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
         if not (self.outdated_sites or self.get_open_check() or self.skipped_sites or self.epoch):
             return set()
         return {site for site in sites if self.needs_report(site) or self.needs_repair(site)}
+
+    def list_revoked_requesters(self, dataset_name: str) -> list[str]:
+        """Return the analysts whose open requests on the dataset a sweep has yet to cancel."""
+        dataset = self.datasets.get(dataset_name)
+        return [*self.revocation_sweeps, *(dataset.revocation_sweeps if dataset else ())]
 
     def record_reopened_attempts(self) -> None:
         attempts = (request.attempt for request in self.requests.values())

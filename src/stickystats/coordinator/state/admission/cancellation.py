@@ -4,8 +4,8 @@ Sites have judged and logged the payer of an attempt. So if the payer cancels, t
 withdrawn, and the remaining requesters get a new one once every site has acknowledged the abort.
 
 While a gate is closed, lost entries can have decided the release. A cancellation is then refused,
-and a revocation's sweep pauses. Up to `rules_version` 2, both were *deferred* until the decision.
-One that a repair has recovered is deferred until the epoch's sweep, for the same reason.
+and a revocation's sweep of that dataset pauses. Up to `rules_version` 2, both were *deferred* until
+the decision. One that a repair has recovered is deferred until the epoch's sweep.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -18,7 +18,7 @@ from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import CancelRelease
-from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
+from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
 from stickystats.protocol.messages import (
     SHORT_DIGEST_BYTES,
     Cancellation,
@@ -141,32 +141,44 @@ class Cancellations:
         return request.delivery.key_groups_by_analyst[analyst]
 
     def start_revocation_sweep(self, analyst: str) -> None:
-        self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
+        if self._state.rules_version < 3:
+            self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
+            return
+        for name in self._queue.list_analyst_datasets(analyst):
+            self._state.datasets[name].revocation_sweeps[analyst] = self._queue.create_sweep()
 
     def can_continue_revocation_sweeps(self) -> bool:
-        state = self._state
-        return bool(state.revocation_sweeps) and not (
-            state.rules_version >= 3 and any(map(self._gate.awaits_sites, state.datasets))
-        )
+        return bool(self._list_running_sweeps())
 
     def continue_revocation_sweeps(self, *, only_new: bool) -> None:
-        """Take one step of one sweep. `only_new` is as in `Admission.continue_sweeps`."""
-        if not self.can_continue_revocation_sweeps():
-            return
-        for analyst, sweep in self._state.revocation_sweeps.items():
-            if only_new and sweep.next_sequence:
-                continue
-            sweep.last_sequence = self._state.last_request_sequence  # A readmission renumbers.
-            for request in self._queue.advance_analyst_sweep(sweep, analyst):
-                self._cancel_requesters(request, [analyst])
-            if sweep.is_finished:
-                del self._state.revocation_sweeps[analyst]
-            return
+        """Take one step of one sweep per dataset. `only_new` is as in `sweeps.continue_sweeps`."""
+        for dataset, sweeps in self._list_running_sweeps():
+            for analyst, sweep in sweeps.items():
+                if only_new and sweep.next_sequence:
+                    continue
+                sweep.last_sequence = self._state.last_request_sequence  # A readmission renumbers.
+                for request in self._queue.advance_analyst_sweep(sweep, analyst):
+                    if dataset in (None, request.dataset):
+                        self._cancel_requesters(request, [analyst])
+                if sweep.is_finished:
+                    del sweeps[analyst]
+                break
 
     def apply_before_decision(self, request: Request) -> None:
         """Apply the deferred cancellations, and those that a revocation's sweep has not reached."""
-        if analysts := {*request.delivery.deferred_cancellations, *self._state.revocation_sweeps}:
+        revoked_analysts = self._state.list_revoked_requesters(request.dataset)
+        if analysts := {*request.delivery.deferred_cancellations, *revoked_analysts}:
             self._cancel_requesters(request, analysts)
+
+    def _list_running_sweeps(self) -> list[tuple[str | None, dict[str, Sweep]]]:
+        """Return them by dataset. Those from before `rules_version` 3 have none."""
+        sweeps: list[tuple[str | None, dict[str, Sweep]]] = [
+            (name, dataset.revocation_sweeps)
+            for name, dataset in self._state.datasets.items()
+            if dataset.revocation_sweeps and not self._gate.awaits_sites(name)
+        ]
+        legacy_sweeps = self._state.revocation_sweeps
+        return [(None, legacy_sweeps), *sweeps] if legacy_sweeps else sweeps
 
     def _record_cancellations(
         self,

@@ -71,7 +71,7 @@ class CommandChecks:
         self._registry.analysts.get_analyst(command.analyst)
         if command.token_hash is not None:
             self._registry.analysts.check_token(command.token_hash, self._state.time_ms)
-        if command.analyst in self._state.revocation_sweeps:
+        if command.analyst in self._state.list_revoked_requesters(command.dataset):
             raise Refused("unavailable", "the requests of the revoked token are being cancelled")
         self._registry.get_dataset(command.dataset)
         network_id = self.resolve_network(command)

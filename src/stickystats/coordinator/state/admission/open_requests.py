@@ -149,6 +149,9 @@ class OpenRequests:
         """As `advance_sweep`, over the requests that `analyst` has sent or joined."""
         return self._take_step(sweep, self._analyst_sequences[analyst])
 
+    def list_analyst_datasets(self, analyst: str) -> set[str]:
+        return {self._by_sequence[item].dataset for item in self._analyst_sequences[analyst]}
+
     def _take_step(self, sweep: Sweep, sequences: list[int]) -> list[Request]:
         start = bisect_left(sequences, sweep.next_sequence)
         end = min(start + SWEEP_STEP_REQUESTS, bisect_left(sequences, sweep.last_sequence + 1))
