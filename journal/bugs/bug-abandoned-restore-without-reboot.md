@@ -15,6 +15,6 @@ The time of the latest commit instead of the reboot: it still trusts two machine
 **Cost.** After an override, a returning replica starts over one heartbeat and one round trip later.
 
 **Left.** The disk's term still spreads, and has the effects of an override. Simulator seed 710238 overrides twice within 0.3 s, so its terms lack the gap that
-marks an override, and the bypassed replica waits for an operator. It did so before this fix too.
+marks an override, and the bypassed replica waits for an operator. It did so before this fix too. Later fixes: [the term](bug-abandoned-term-spreads.md), [the seed](bug-lost-history-has-equal-terms.md).
 
 **Test.** `test_trusted_replicas_keep_their_entries_if_they_never_rebooted_since_the_restore`

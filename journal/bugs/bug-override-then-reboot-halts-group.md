@@ -1,18 +1,19 @@
-# After an override and one more reboot, the returning replica keeps its group halted
+# After an override and one more reboot, the returning replica kept its group halted
 
-Found by an independent tester (a model). A is down with its witness, an override commits at B and C, C reboots, and A returns. No leader commits, and A's
-status advised emptying B and C, which loses the changes confirmed since the override. **The advice is fixed. The halt is open.**
+Found by an independent tester (a model). A is down with its witness, an override commits at B and C, C reboots, and A returns. No leader committed, and A's
+status advised emptying B and C, which loses the changes confirmed since the override.
 
-**Cause.** Since [the fix for abandoned restores](bug-abandoned-restore-without-reboot.md), A discards its entries only after the leader's commit in its
+**Cause.** Since [the fix for abandoned restores](bug-abandoned-restore-without-reboot.md), A discarded its entries only after the leader's commit in its
 current term. With C untrusted, that commit needs A.
 
-**Fix of the advice.** The status names A as the replica to empty after an override or a restore without it, and the runbook says so again. It does this for
-any number of rejected peers, since C may be down or may never have led.
+**Fix.** A discards them once a majority stores the leader's first entry, and one of that majority is trusted. Meanwhile A answers heartbeats without
+acknowledging an entry, or the leader would step down while C catches up. The status names A as the replica to empty.
 
-**Rejected: discard if every peer has the other history with a term gap, and one is trusted.** A witness trusts any disk with a later term and log, so also
-one from an abandoned restore. If B mounts such a disk without a reboot, and C mounts one after a reboot, A observes the same terms and trust as above, but its
-entries are the confirmed ones. A sound rule needs a recorded fact that distinguishes the two cases.
+That rule was first rejected, because a witness trusted any disk with a later term and log, so also one from an abandoned restore. The witness now records
+the [lineage](bug-lost-history-has-equal-terms.md) of a committed entry, and refuses such a disk.
 
-**Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_names_itself_as_the_one_to_empty`; the expected failure
-`test_replica_that_missed_an_override_rejoins_after_another_replica_has_rebooted`; and, for the rejected rule,
+**Left.** If B and C both reboot, A observes what it would if both had disks of an abandoned restore, so it keeps its entries and the group halts. A rule could
+ask whether the other history has a boot of A after the fork. That misses an abandoned override, so it would lose confirmed changes.
+
+**Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_*`, of which the case of two reboots is an expected failure, and
 `test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_restore`.

@@ -99,6 +99,73 @@ def test_trusted_replicas_keep_their_entries_although_terms_were_reused(
     return_old_disk(cluster, late_disks)
 
 
+def reuse_terms(seed, lost_count, new_count, **settings):
+    """Return a group, and disks of a lost history whose last term is the group's current one."""
+    cluster = start_group(seed=seed, **settings)
+    commit_commands(cluster, b"kept", 10)
+    early_disks = copy_disks(cluster)
+    disks = []
+    for prefix, count in ((b"lost", lost_count), (b"new", new_count)):
+        cluster._leaders.clear()
+        roll_back_group(cluster, early_disks, 10, is_backup=False)
+        commit_commands(cluster, prefix, count)
+        disks.append((copy_disks(cluster), cluster.nodes["a"].replica.term))
+    assert disks[0][1] == disks[1][1]
+    return cluster, disks[0][0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("lost_count", "new_count"), [(1, 3), (1, 60), (30, 1), (2, 2)])
+def test_disk_with_the_terms_of_the_group_is_replaced(seed, lost_count, new_count):
+    return_old_disk(*reuse_terms(seed, lost_count, new_count))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("keeps_witness", [False, True])
+def test_disk_with_the_terms_of_the_group_is_replaced_although_it_leads(seed, keeps_witness):
+    cluster, late_disks = reuse_terms(seed, 30, 2)
+    name = max(set(cluster.nodes) - {cluster.get_leader()})
+    witness = cluster.nodes[name].disk.witness
+    mount_disk(cluster, name, late_disks[name])
+    if keeps_witness:
+        cluster.nodes[name].disk.witness = witness
+    cluster.start(name)
+    assert not cluster.nodes[name].replica.is_trusted
+    cluster.campaign(name)
+    assert cluster.run_until(lambda: cluster.nodes[name].raft.leader)
+    commit_commands(cluster, b"last", 1)
+    for node in cluster.nodes.values():
+        assert node.replica.application.get_commands()[10:] == [b"new0", b"new1", b"last0"]
+
+
+def reboot_group_with_old_disk(seed, lost_count, new_count):
+    cluster, late_disks = reuse_terms(seed, lost_count, new_count)
+    for name, files in (copy_disks(cluster) | {"c": late_disks["c"]}).items():
+        mount_disk(cluster, name, files)
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.run_for(30_000)
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rebooted_majority_replaces_a_shorter_lost_history(seed):
+    cluster = reboot_group_with_old_disk(seed, 1, 5)
+    assert cluster.nodes["c"].replica.application.get_commands()[-1] == b"new4"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rebooted_majority_keeps_its_entries_for_a_longer_lost_history(seed):
+    cluster = reboot_group_with_old_disk(seed, 30, 2)
+    for name in "ab":
+        assert cluster.nodes[name].disk.set_aside_count == 0
+        assert "missing at c" in cluster.nodes[name].raft.history.describe_conflict()
+    mount_disk(cluster, "c", Files())
+    cluster.start("c")
+    commit_commands(cluster, b"last", 1)
+    assert cluster.nodes["c"].replica.application.get_commands()[-2:] == [b"new1", b"last0"]
+
+
 def test_replica_that_is_restored_into_a_running_group_changes_no_term():
     cluster, early_disks, _ = create_lost_history(0, 0, 1)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
@@ -219,11 +286,8 @@ def test_second_old_disk_is_replaced_after_an_old_disk_won_the_first_election(se
     return_old_disk(cluster, late_disks)
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("restarts_replicas", [False, True])
-def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restore(
-    seed, restarts_replicas
-):
+def abandon_restore(seed):
+    """Return a group that went back to its earlier disks, and the disks of its restore."""
     cluster, early_disks, _ = create_lost_history(seed, 0, 1)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
     commit_commands(cluster, b"abandoned", 5)
@@ -231,6 +295,15 @@ def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restor
     cluster._leaders.clear()  # Old copies of every disk repeat terms.
     roll_back_group(cluster, early_disks, 10, is_backup=False)
     commit_commands(cluster, b"new", 5)
+    return cluster, late_disks
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("restarts_replicas", [False, True])
+def test_trusted_replicas_keep_their_entries_for_a_disk_from_an_abandoned_restore(
+    seed, restarts_replicas
+):
+    cluster, late_disks = abandon_restore(seed)
     for name in cluster.nodes if restarts_replicas else ():
         cluster.restart(name)
         cluster.settle()
@@ -257,6 +330,52 @@ def test_trusted_replicas_keep_their_entries_if_they_never_rebooted_since_the_re
         assert node.replica.is_trusted
     commit_commands(cluster, b"new", 5)
     return_old_disk(cluster, late_disks)
+
+
+@pytest.mark.xfail(strict=True, reason="the state machines infer an override from the term")
+def test_term_of_an_abandoned_restore_does_not_reach_a_starting_group():
+    cluster, late_disks = abandon_restore(0)
+    for name in cluster.nodes:
+        cluster.crash(name)
+    mount_disk(cluster, "c", late_disks["c"])
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.run_for(30_000)
+    assert cluster.nodes["a"].replica.term < MIN_TERM_GAP
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("sync_ms", [2, 400])
+def test_term_of_an_abandoned_restore_does_not_reach_a_running_group(seed, sync_ms):
+    cluster, late_disks = abandon_restore(seed)
+    name = max(set(cluster.nodes) - {cluster.get_leader()})
+    mount_disk(cluster, name, late_disks[name])
+    cluster.nodes[name].sync_ms = (sync_ms / 2, sync_ms)
+    cluster.start(name)
+    cluster.run_for(60_000)
+    cluster.settle()
+    assert all(node.replica.term < MIN_TERM_GAP for node in cluster.nodes.values())
+    assert cluster.nodes[name].replica.application.get_commands()[-1] == b"new4"
+
+
+def test_rebooted_replica_keeps_its_term_for_a_leader_that_an_override_has_bypassed():
+    cluster = start_group()
+    commit_commands(cluster, b"kept", 10)
+    cluster.nodes["a"].paused_until_ms = resume_ms = cluster.now_ms + 60_000
+    for name, files in copy_disks(cluster).items():
+        if name != "a":
+            mount_disk(cluster, name, files)
+            cluster.start(name, overrides_quorum=True)
+    cluster.partition("a", "bc")
+    cluster.commit(b"new", "bc")
+    cluster.run_for(5000)
+    cluster.crash("b")
+    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
+    cluster.start("c")
+    cluster.heal()
+    cluster.run_for(resume_ms - cluster.now_ms + 20_000)
+    assert cluster.nodes["c"].replica.term > MIN_TERM_GAP
+    assert cluster.nodes["c"].replica.application.get_commands()[-1] == b"new"
 
 
 def override_without_replica_a():
@@ -287,19 +406,20 @@ def test_restarted_replica_discards_its_entries_once_an_override_has_committed()
     assert node.replica.application.get_commands() == [command for command, _ in cluster.history]
 
 
-def start_replica_a_after_override_and_reboot():
+def start_replica_a_after_override_and_reboot(rebooted_names):
     cluster = override_without_replica_a()
-    cluster.crash("c")
-    cluster.nodes["c"].disk.lose_power()
+    for name in rebooted_names:
+        cluster.crash(name)
+        cluster.nodes[name].disk.lose_power()
     cluster.run_for(5000)
-    for name in "ca":
+    for name in "bca":
         cluster.start(name)
     cluster.run_for(30_000)
     return cluster
 
 
 def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
-    cluster = start_replica_a_after_override_and_reboot()
+    cluster = start_replica_a_after_override_and_reboot("bc")
     conflicts = [node.raft.history.describe_conflict() for node in cluster.nodes.values()]
     assert "override or a restore without a, start a with an empty data directory" in conflicts[0]
     assert conflicts[1:] == [None, None]
@@ -310,14 +430,56 @@ def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
         assert node.replica.application.get_commands()[-3:] == [b"new3", b"new4", b"last0"]
 
 
-@pytest.mark.xfail(strict=True, reason="the leader's proof of a commit needs the returning replica")
-def test_replica_that_missed_an_override_rejoins_after_another_replica_has_rebooted():
-    cluster = start_replica_a_after_override_and_reboot()
+@pytest.mark.parametrize(
+    "rebooted_names",
+    [
+        "b",
+        "c",
+        pytest.param(
+            "bc",
+            marks=pytest.mark.xfail(strict=True, reason="no trusted replica has the new history"),
+        ),
+    ],
+)
+def test_replica_that_missed_an_override_rejoins_after_a_reboot(rebooted_names):
+    cluster = start_replica_a_after_override_and_reboot(rebooted_names)
     assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
 
 
+def test_replica_that_missed_an_override_waits_for_a_slow_peer_to_catch_up():
+    cluster = override_without_replica_a()
+    mount_disk(cluster, "c", Files())
+    cluster.nodes["c"].sync_ms = (500, 600)
+    for name in "ca":
+        cluster.start(name)
+    cluster.run_for(60_000)
+    assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
+
+
+def test_replica_rejoins_after_an_override_whose_term_follows_the_previous_one_closely():
+    cluster = start_group()
+    commit_commands(cluster, b"kept", 10)
+    early_disks = copy_disks(cluster)
+    cluster.allows_divergence = True
+    for names, command in (("abc", b"lost"), ("bc", b"new")):
+        cluster.crash("a")
+        for name in names:
+            mount_disk(cluster, name, early_disks[name])
+        del cluster.history[10:]
+        cluster.run_for(10)
+        for name in names:
+            cluster.start(name, overrides_quorum=True)
+        cluster.commit(command)
+        cluster.settle()
+    cluster.start("a")
+    assert cluster.nodes["a"].replica.is_trusted
+    assert 0 < cluster.nodes["b"].replica.term - cluster.nodes["a"].replica.term < MIN_TERM_GAP
+    cluster.run_for(5000)
+    assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new"
+
+
 def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_restore():
-    """For "a", this looks like the reboot after an override: only one peer is trusted."""
+    """If the witness of "b" accepted its disk, this would look like a reboot after an override."""
     cluster, early_disks, original_disks = create_lost_history(0, 0, 1)
     history = list(cluster.history)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
@@ -335,9 +497,14 @@ def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_rest
     cluster.run_for(5000)
     for name in "bc":
         cluster.start(name)
-    assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, True, False]
+    assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, False, False]
     cluster.run_for(30_000)
     node = cluster.nodes["a"]
     assert node.disk.set_aside_count == 0
     assert node.replica.application.get_commands()[-1] == b"new4"
-    assert sorted(node.raft.history.rejected_terms) == ["b", "c"]
+    assert node.raft.history.describe_conflict()
+
+
+@pytest.mark.xfail(strict=True, reason="a checkpoint has a lineage only from protocol version 8 on")
+def test_disk_with_the_terms_of_the_group_is_replaced_under_protocol_version_7():
+    return_old_disk(*reuse_terms(0, 1, 3, max_protocol_version=7))

@@ -6,9 +6,10 @@ import pytest
 
 from stickystats.cluster.backup.archives import create_backup, restore_backup
 from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
+from stickystats.consensus.recovery import MIN_TERM_GAP
 from tests.support import ages
 from tests.support.network import run_command, wait_until
-from tests.support.recovery import save_group, start_ages_network
+from tests.support.recovery import roll_back_group, save_group, start_ages_network
 
 PASSPHRASE = "correct horse battery staple"
 
@@ -51,13 +52,7 @@ def test_old_disk_copies_the_restored_group(network, tmp_path):
     assert get_highest_term(network) > old_term
     wait_until(lambda: network.call_api("GET", "/v1/me").status == 200)
     token = network.create_client().create_analyst("after").token
-    name = network.get_followers("coordinator")[0]
-    network.restore_disk(name, disks[name])
-    network.start_node(name)
-    wait_for_trusted_replicas(network)
-    for node in disks:
-        assert network.call_api("GET", "/v1/me", token=token, node=node).status == 200
-        assert (network.get_data_directory(node) / "damaged").exists() == (node == name)
+    return_disk(network, disks, token)
 
 
 def test_old_disk_in_the_first_election_leaves_equal_replicas(network, tmp_path):
@@ -68,3 +63,51 @@ def test_old_disk_in_the_first_election_leaves_equal_replicas(network, tmp_path)
     assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
     for name in disks:
         assert network.call_api("GET", "/v1/analysts/before", node=name).status == 200
+
+
+def create_analyst(network, name):
+    wait_for_trusted_replicas(network)
+    wait_until(lambda: network.call_api("GET", "/v1/me").status == 200)
+    return network.create_client().create_analyst(name).token
+
+
+def return_disk(network, disks, token):
+    """Start a follower from `disks`, and require that it alone discards its state."""
+    name = network.get_followers("coordinator")[0]
+    network.restore_disk(name, disks[name])
+    network.start_node(name)
+    wait_for_trusted_replicas(network)
+    for node in disks:
+        assert network.call_api("GET", "/v1/me", token=token, node=node).status == 200
+        assert (network.get_data_directory(node) / "damaged").exists() == (node == name)
+
+
+def test_disk_from_before_old_copies_of_every_disk_copies_the_group(network):
+    early_disks = save_group(network, "coordinator")
+    for name in early_disks:
+        network.reboot_node(name)
+    roll_back_group(network, early_disks)
+    for number in range(20):
+        create_analyst(network, f"lost-{number}")
+    late_disks = save_group(network, "coordinator")
+    roll_back_group(network, early_disks)
+    return_disk(network, late_disks, create_analyst(network, "after"))
+
+
+def test_disk_of_an_abandoned_override_suspends_no_token(network):
+    early_disks = save_group(network, "coordinator")
+    leader, name, _ = network.get_leader("coordinator"), *network.get_followers("coordinator")
+    dead_name = next(it for it in early_disks if it not in (leader, name))
+    network.reboot_node(dead_name)
+    network.reboot_node(name)
+    network.start_node(name)
+    directory = network.directory / "coordinator"
+    run_command("cluster", "override-quorum", directory, "--node", name, "--yes")
+    network.start_node(dead_name)
+    wait_for_trusted_replicas(network)
+    late_disks = save_group(network, "coordinator")
+    roll_back_group(network, early_disks)
+    wait_for_trusted_replicas(network)
+    run_command("network", "confirm-sites", directory)
+    return_disk(network, late_disks, create_analyst(network, "after"))
+    assert get_highest_term(network) < MIN_TERM_GAP

@@ -3,7 +3,8 @@
 from typing import TYPE_CHECKING
 
 from stickystats.consensus.errors import DivergedState
-from stickystats.consensus.messages import Acknowledgement, Append, Rejection
+from stickystats.consensus.lineage import UNKNOWN_BOOT_ID, compute_boot_id
+from stickystats.consensus.messages import Acknowledgement, Append, Boot, LineageAppend, Rejection
 
 if TYPE_CHECKING:
     from stickystats.consensus.raft import Raft
@@ -24,13 +25,18 @@ class Follower:
         if message.round_number > self._round_number:
             self._round_number = message.round_number
         index = message.previous_index
-        if not self._has_entry(index, message.previous_term):
+        boot_id = UNKNOWN_BOOT_ID
+        if isinstance(message, LineageAppend):
+            boot_id = message.previous_boot_id
+        if not self._has_entry(index, message.previous_term, boot_id):
             self._reject_append(message)
             return
         for entry in message.entries:
             index += 1
             if index <= log.last_index:
-                if self._has_entry(index, entry.term):
+                if isinstance(entry.payload, Boot):
+                    boot_id = compute_boot_id(entry.payload)
+                if self._has_entry(index, entry.term, boot_id):
                     continue
                 raft.truncate_log(index - 1)
             log.append(entry)
@@ -45,12 +51,16 @@ class Follower:
         index = min(self._leader_commit_index, self.received_index)
         self._raft.commit_index = max(self._raft.commit_index, index)
 
-    def _has_entry(self, index: int, term: int) -> bool:
+    def _has_entry(self, index: int, term: int, boot_id: int) -> bool:
         log = self._raft.log
         is_present = term <= log.base_term if index < log.base_index else log.contains(index, term)
         if not is_present and index <= self._raft.commit_index:
             # Possible only after a rollback.
             raise DivergedState(f"committed entry {index} differs from the leader's (term {term})")
+        if is_present and log.lineage.conflicts_with(index, boot_id):
+            raise DivergedState(
+                f"entry {index} (term {term}) has another history than the leader's"
+            )
         return is_present
 
     def _reject_append(self, message: Append) -> None:

@@ -8,7 +8,15 @@ import logging
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.errors import DivergedState
-from stickystats.consensus.messages import ReadRequest
+from stickystats.consensus.messages import (
+    Append,
+    BaseMessage,
+    LineageAppend,
+    PreVoteRequest,
+    ReadRequest,
+    Rejection,
+    VoteRequest,
+)
 from stickystats.consensus.recovery import MIN_TERM_GAP, compute_unused_term
 
 if TYPE_CHECKING:
@@ -19,6 +27,9 @@ logger = logging.getLogger(__name__)
 # More than the elections between a backup and its restore. It is below `MIN_TERM_GAP`, so an old
 # disk that wins the first election does not count as a quorum override.
 RESTORE_TERM_INCREMENT = 100_000
+# In election timeouts. A leader without a quorum steps down within 4.
+ABANDONED_TERM_TIMEOUT_COUNT = 5
+FULL_SUPPORT_LEVEL = 2  # See `Leader.get_support_level`.
 
 
 class Restore(NamedTuple):
@@ -33,6 +44,8 @@ class HistoryGuard:
         self.restore: Restore | None = None  # Until an entry after the backup is committed.
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
         self._confirmed_term = 0  # The latest in which a rejected leader has proved a commit.
+        self._support_level = 0  # Of the leader that this replica follows.
+        self._earlier_leader = (0, 0.0)  # Its term, and when this replica enters that term.
 
     def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
         """Call this at boot. A stored commit index above `index` means that the restore ended."""
@@ -48,7 +61,8 @@ class HistoryGuard:
         The term is raised only after a pre-vote, so a replica that is restored into a running group
         does not disturb it.
         """
-        term, restore = self._raft.term, self.restore
+        raft, restore = self._raft, self.restore
+        term = max(raft.term, raft.log.get_last_position()[0])  # See `check_abandoned_term`.
         if restore is None or term - restore.last_term > MIN_TERM_GAP:
             return term + 1  # A second gap would count as a quorum override.
         return max(term + 1, restore.first_term)
@@ -80,38 +94,78 @@ class HistoryGuard:
                 f"the leader's entry {restore.last_index + 1} is from before the restore"
             )
 
-    def resolve_conflict(self, error: DivergedState, leader_name: str) -> None:
-        """Raise `error`, to discard the local state, or else stop following `leader_name`.
+    def check_abandoned_term(self, message: Append) -> bool:
+        """Return whether this replica's term must not depose the sender, whose term is lower.
 
-        † A trusted replica gives up a committed entry only after a quorum override.
-
-        Counterexample: as in `get_campaign_term`, after old copies of every disk were mounted. The
-        group cannot tell that from a reboot, so it reuses terms.
-
-        † It does so only once the leader has committed in its term, which takes a quorum that has
-        the other history already.
-
-        Counterexample: A group is restored, and then returns to its original disks and commits x.
-        C starts with its disk of the restored group, whose clock term wins the votes of A and B.
+        The group would take a term from an abandoned restore or override for a new override. An
+        untrusted replica may forget its term, as an empty disk does. It waits, because a leader
+        that a real override has bypassed steps down at its next quorum check.
         """
         raft = self._raft
-        is_superseded = self._has_term_gap(raft.term) and raft.term == self._confirmed_term
-        if not raft.is_trusted or is_superseded:
+        is_supported = self._get_support_level(message) == FULL_SUPPORT_LEVEL
+        if raft.is_trusted or not is_supported or raft.term - message.term <= MIN_TERM_GAP:
+            return False
+        if self._earlier_leader[0] != message.term:
+            wait_ms = ABANDONED_TERM_TIMEOUT_COUNT * raft.settings.election_timeout_ms
+            self._earlier_leader = (message.term, raft.now_ms + wait_ms)
+        elif raft.now_ms >= self._earlier_leader[1]:
+            logger.warning("the group has abandoned term %d for term %d", raft.term, message.term)
+            raft.enter_term(message.term)
+        return True
+
+    def record_append(self, message: Append) -> None:
+        """Call this before the append of the current term's leader is compared with the log."""
+        self._support_level = self._get_support_level(message)
+
+    def _get_support_level(self, message: Append) -> int:
+        if isinstance(message, LineageAppend):
+            return message.support_level
+        return FULL_SUPPORT_LEVEL if message.term == self._confirmed_term else 1
+
+    def _is_superseded(self, support_level: int) -> bool:
+        """† An untrusted replica yields to a majority or a trusted replica; a trusted one to both.
+
+        Counterexample without either: old copies of every disk are mounted, the group commits x,
+        and reboots. A starts with its disk from before, and its longer log wins the election.
+
+        Counterexample for a majority alone: a group is restored, and then returns to its original
+        disks and commits x. B and C start with their disks of the restored group.
+        """
+        return support_level >= (FULL_SUPPORT_LEVEL if self._raft.is_trusted else 1)
+
+    def resolve_conflict(self, error: DivergedState, leader_name: str) -> None:
+        """Raise `error`, to discard the local state, or else stop following `leader_name`."""
+        if self._is_superseded(self._support_level):
             raise error
+        raft = self._raft
         logger.error("%s; not following %s, whose disk has another history", error, leader_name)
         self.rejected_terms[leader_name] = raft.term
         raft.follower = raft.leader_name = None
         raft.election.record_leader_loss()
 
-    def request_commit_proof(self, leader_name: str, term: int) -> None:
-        """Call this for an append of a rejected leader. It answers a read only after a commit."""
-        if self._has_term_gap(term) and term >= self._raft.term:
-            self._raft.outbox.append((leader_name, ReadRequest(term, self._raft.boot.nonce)))
+    def intercept_message(self, sender: str, message: BaseMessage) -> bool:
+        """Return whether Raft must ignore `message`, because `sender` has another history."""
+        raft = self._raft
+        if not self.is_rejected(sender):
+            return False
+        if not isinstance(message, Append):
+            # So that the trusted replicas can elect one of their own.
+            return raft.is_trusted and isinstance(message, (PreVoteRequest, VoteRequest))
+        if message.term > raft.term or self._is_superseded(self._get_support_level(message)):
+            del self.rejected_terms[sender]
+            return False
+        if message.term == raft.term:
+            # It claims no entry and no trust. It keeps the leader in office while others catch up.
+            nonce = raft.boot.nonce
+            reply = Rejection(raft.term, nonce, False, message.round_number, 0, 0, 0)
+            raft.send_after_sync(sender, reply)
+            if not isinstance(message, LineageAppend):  # It answers a read only after a commit.
+                raft.outbox.append((sender, ReadRequest(raft.term, nonce)))
+        return True
 
     def record_commit_proof(self, term: int) -> None:
-        """Compare the logs again at the next append of the leader of `term`."""
+        """The leader of `term`, whose protocol version is 7, has answered a read."""
         self._confirmed_term = term
-        self.rejected_terms = {name: it for name, it in self.rejected_terms.items() if it > term}
 
     def is_rejected(self, name: str) -> bool:
         """After a commit in a later term, the log of `name` can win no vote, and it is replaced."""
@@ -130,9 +184,6 @@ class HistoryGuard:
             "keep the other replicas' data. Otherwise do that only for a replica whose disk is "
             "from before a rollback or from an abandoned restore"
         )
-
-    def _has_term_gap(self, term: int) -> bool:
-        return term - self._get_commit_term() > MIN_TERM_GAP
 
     def _get_commit_term(self) -> int:
         return self._raft.log.get_term(self._raft.commit_index)

@@ -4,11 +4,14 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.fanout import Fanout
+from stickystats.consensus.history import FULL_SUPPORT_LEVEL
+from stickystats.consensus.lineage import LINEAGE_PROTOCOL_VERSION
 from stickystats.consensus.messages import (
     Acknowledgement,
     Append,
     Boot,
     Entry,
+    LineageAppend,
     ReadReply,
     Rejection,
     TimeoutNow,
@@ -126,6 +129,15 @@ class Leader:
         index = raft.quorum.get_index(trusted_indexes, indexes)
         if index >= self.first_index and index > raft.commit_index:
             raft.commit_index = index
+
+    def get_support_level(self) -> int:
+        """Count these facts: a majority stores this term's first entry; a trusted replica does."""
+        raft, first_index = self._raft, self.first_index
+        if raft.commit_index >= first_index:
+            return FULL_SUPPORT_LEVEL
+        holders = {name: it for name, it in self.progress.items() if it.match_index >= first_index}
+        has_majority = raft.quorum.is_reached(dict.fromkeys((raft.name, *holders), True))
+        return has_majority + (raft.is_trusted or any(it.is_trusted for it in holders.values()))
 
     def add_read(self, requester: str, request_id: bytes) -> None:
         read = self.reads.get(requester)
@@ -275,7 +287,7 @@ class Leader:
         index = progress.sent_index
         if is_commit_due:
             progress.sent_commit_index = raft.commit_index
-        message = Append(
+        fields = (
             raft.term,
             index,
             raft.log.get_term(index),
@@ -284,6 +296,11 @@ class Leader:
             self._round_number,
             index == raft.log.base_index,
         )
+        if raft.get_protocol_version() < LINEAGE_PROTOCOL_VERSION:
+            message = Append(*fields)
+        else:
+            boot_id = raft.log.lineage.get_boot_id(index)
+            message = LineageAppend(*fields, boot_id, self.get_support_level())
         raft.outbox.append((name, message))
         progress.sent_index += len(entries)
         progress.sent_round_number = self._round_number

@@ -3,7 +3,8 @@
 from bisect import bisect_left, bisect_right
 from operator import attrgetter
 
-from stickystats.consensus.messages import Entry
+from stickystats.consensus.lineage import Lineage
+from stickystats.consensus.messages import Boot, Entry
 
 ENTRY_OVERHEAD_BYTES = 128
 
@@ -17,6 +18,7 @@ class Log:
     def reset(self, base_index: int, base_term: int) -> None:
         self.base_index = self.last_index = base_index
         self.base_term = base_term
+        self.lineage = Lineage()
         self._entries: list[Entry] = []
         self._offsets = [0]  # cumulative size through each index, starting at base_index
 
@@ -65,6 +67,8 @@ class Log:
         self._entries.append(entry)
         self._offsets.append(self._offsets[-1] + payload_bytes + ENTRY_OVERHEAD_BYTES)
         self.last_index += 1
+        if isinstance(entry.payload, Boot):
+            self.lineage.add_boot(self.last_index, entry.payload)
 
     def truncate(self, last_index: int) -> None:
         count = last_index - self.base_index
@@ -72,6 +76,7 @@ class Log:
         del self._entries[count:]
         del self._offsets[count + 1 :]
         self.last_index = last_index
+        self.lineage.truncate(last_index)
 
     def compact(self, checkpoint_index: int, retained_bytes: int) -> None:
         """Drop the entries through `checkpoint_index`, except the last `retained_bytes` of them."""

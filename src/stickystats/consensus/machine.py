@@ -7,6 +7,7 @@ from stickystats.consensus.errors import (
     describe_unsupported_version,
 )
 from stickystats.consensus.interface import Application
+from stickystats.consensus.lineage import Lineage
 from stickystats.consensus.messages import Boot, Checkpoint, Entry
 from stickystats.consensus.storage.overlay import Overlay
 from stickystats.versions import BASE_PROTOCOL_VERSION
@@ -64,7 +65,7 @@ class Machine:
             raise UnsupportedFormat(describe_unsupported_version(version, self._max_version))
         self.protocol_version = version
 
-    def check_ancestry(self, checkpoint: Checkpoint) -> None:
+    def check_ancestry(self, checkpoint: Checkpoint, lineage: Lineage) -> None:
         """Raise `DivergedState` unless the later `checkpoint` extends the applied state.
 
         An incremental transfer keeps the local records, which is wrong if a quorum override has
@@ -76,7 +77,14 @@ class Machine:
                 f"applied entry {self.applied_index} precedes the leader's last "
                 f"{len(checkpoint.term_starts)} terms"
             )
-        if self.applied_index and terms[-1:] != [self.applied_term]:
+        leader_lineage = Lineage()
+        leader_lineage.restore_checkpoint(checkpoint)
+        if self.applied_index and (
+            terms[-1:] != [self.applied_term]
+            or lineage.conflicts_with(
+                self.applied_index, leader_lineage.get_boot_id(self.applied_index)
+            )
+        ):
             raise DivergedState(
                 f"applied entry {self.applied_index} (term {self.applied_term}) is not in the "
                 "leader's history"

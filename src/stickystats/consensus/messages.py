@@ -41,7 +41,7 @@ class Checkpoint(Compact):
     index: int
     term: int
     state: bytes
-    nonces: dict[str, bytes]
+    nonces: dict[str, bytes]  # by replica; one more key holds the `Lineage`
     term_starts: list[tuple[int, int]]  # (index of the term's first entry, term), oldest first
     # Not replicated: see `provenance`. Versions up to 0.6.0 recorded none, so any peer may be one.
     origin_names: frozenset[str] = frozenset()
@@ -81,6 +81,13 @@ class Append(BaseMessage, tag=5):
     commit_index: int
     round_number: int  # a follower acknowledges each new round without waiting for a sync
     is_log_start: bool  # the leader has compacted everything through `previous_index`
+
+
+class LineageAppend(Append, tag=300):
+    """Replaces `Append` from protocol version 8 on."""
+
+    previous_boot_id: int  # see `lineage`
+    support_level: int  # see `Leader.get_support_level`
 
 
 class Acknowledgement(BaseMessage, tag=6):
@@ -197,6 +204,7 @@ Message = (
     | VoteRequest
     | VoteGrant
     | Append
+    | LineageAppend
     | Acknowledgement
     | Rejection
     | Proposal

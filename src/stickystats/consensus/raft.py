@@ -23,6 +23,7 @@ from stickystats.consensus.messages import (
     Append,
     BaseMessage,
     Boot,
+    Checkpoint,
     Entry,
     Message,
     PreVoteReply,
@@ -38,6 +39,7 @@ from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.recovery import UNKNOWN_INDEX, Recovery
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.segments import Batch
+from stickystats.versions import BASE_PROTOCOL_VERSION
 
 MAX_UNSYNCED_MESSAGES = 256
 
@@ -71,6 +73,7 @@ class Raft:
         self.disconnected_names: set[str] = set()
         self.slow_names: set[str] = set()  # set by `Selection`
         self.create_cold_start_command: Callable[[], bytes | None] = lambda: None
+        self.get_protocol_version: Callable[[], int] = lambda: BASE_PROTOCOL_VERSION
         self.ranks = {name: compute_rank(name) for name in (self.name, *peer_names)}
 
         self.log = recovery.log
@@ -128,13 +131,7 @@ class Raft:
                 self.election.record_leader_loss()
 
     def receive(self, sender: str, message: BaseMessage) -> None:
-        if (
-            self.history.rejected_terms
-            and self.history.is_rejected(sender)
-            and isinstance(message, (Append, PreVoteRequest, VoteRequest))
-        ):
-            if isinstance(message, Append):
-                self.history.request_commit_proof(sender, message.term)
+        if self.history.rejected_terms and self.history.intercept_message(sender, message):
             return
         if message.term > self.term and not isinstance(message, PreVoteRequest):
             self.enter_term(message.term)
@@ -142,12 +139,15 @@ class Raft:
         # In order of frequency.
         if isinstance(message, Append):
             if not is_current:
+                if self.history.check_abandoned_term(message):
+                    return
                 # The term deposes the stale leader; the other fields claim nothing.
                 self.outbox.append((sender, PreVoteReply(self.term, message.term, False, False)))
             elif not self.leader:
                 self.follower = self.follower or Follower(self, sender)
                 self.leader_name = sender
                 self.election.record_leader_contact()
+                self.history.record_append(message)
                 try:
                     self.follower.receive_append(message)
                 except DivergedState as error:
@@ -265,11 +265,13 @@ class Raft:
         self._written_index = min(self._written_index, index)
         self.durable_index = min(self.durable_index, index)
 
-    def install_checkpoint(self, index: int, term: int) -> None:
+    def install_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Continue the log from a checkpoint that a state transfer has stored."""
+        index, term = checkpoint.index, checkpoint.term
         if not self.log.contains(index, term):
             self.log.reset(index, term)
             self._limit_durable_index(self.commit_index)
+        self.log.lineage.restore_checkpoint(checkpoint)
         self.commit_index = max(self.commit_index, index)
         if self.follower:
             self.follower.received_index = max(self.follower.received_index, index)

@@ -8,7 +8,7 @@ from stickystats.consensus.messages import Boot, Checkpoint
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.disk import Disk
 from stickystats.consensus.storage.segments import Batch, SegmentWriter, decode_batches
-from stickystats.consensus.storage.witness import WitnessRecord, decode_witness, encode_witness
+from stickystats.consensus.storage.witness import AnchoredRecord, decode_witness, encode_witness
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +77,8 @@ class Recovery:
         witness = decode_witness(disk.witness.read())
         self._align_with_checkpoint()
         self.is_trusted = not self.damage and self.is_disk_current(witness)
+        if self.is_trusted and witness:
+            self.commit_index = max(self.commit_index, witness.anchor.commit_index)
         if self._has_torn_tail and witness and witness.is_trusted and not self.is_trusted:
             self.damage = self.damage or "the last log record was acknowledged and is corrupt"
         if self.damage and not has_peers and not overrides_quorum:
@@ -94,7 +96,7 @@ class Recovery:
             self.required_index = 0
         self._write_initial_state(numbers, settings)
 
-    def is_disk_current(self, witness: WitnessRecord | None) -> bool:
+    def is_disk_current(self, witness: AnchoredRecord | None) -> bool:
         """Return whether the disk holds every vote and entry that this replica has acknowledged.
 
         Counterexample without this check: A and B commit x, and B restarts from an older disk.
@@ -105,7 +107,11 @@ class Recovery:
         has_vote = self.term > witness.term or (
             self.term == witness.term and witness.vote in (None, self.vote)
         )
-        return has_vote and self.log.get_last_position() >= witness.last_position
+        is_recent = has_vote and self.log.get_last_position() >= witness.last_position
+        # A disk from another history can have later terms without those entries.
+        index, boot_id = witness.anchor
+        has_commits = index <= self.log.last_index
+        return is_recent and has_commits and not self.log.lineage.conflicts_with(index, boot_id)
 
     def _replay_segment(self, number: int, is_last: bool) -> None:
         data = self._disk.segments.read(number)
@@ -155,6 +161,7 @@ class Recovery:
             self.log.compact(checkpoint.index, retained_bytes=0)
         else:
             self.log.reset(checkpoint.index, checkpoint.term)
+        self.log.lineage.restore_checkpoint(checkpoint)
         self.commit_index = max(min(self.commit_index, self.log.last_index), checkpoint.index)
         if checkpoint.term > self.term:
             self.term, self.vote = checkpoint.term, None
@@ -194,4 +201,4 @@ class Recovery:
         if self._is_database_damaged:
             disk.database.set_aside()
             disk.database.open()
-        disk.witness.write(encode_witness(self.batch, self.is_trusted))
+        disk.witness.write(encode_witness(self.batch, self.is_trusted, log, self.commit_index))

@@ -111,6 +111,7 @@ class Replica(Generic[A]):
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
         self.machine = Machine(self.application, self._overlay, settings.max_protocol_version)
+        self.raft.get_protocol_version = lambda: self.machine.protocol_version
         self.versions = VersionNegotiation(self.raft, self.machine)
         self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
@@ -430,4 +431,6 @@ class Replica(Generic[A]):
         disk, which the stale witness accepts. Writing it earlier makes a plain crash look like an
         old disk, and costs availability.
         """
-        self._disk.witness.write(encode_witness(batch, is_trusted))
+        raft = self.raft
+        commit_index = min(raft.commit_index, raft.durable_index)
+        self._disk.witness.write(encode_witness(batch, is_trusted, raft.log, commit_index))

@@ -157,6 +157,7 @@ class Checkpoints:
 
     def _start_checkpoint(self) -> DiskJob:
         checkpoint = self._machine.create_checkpoint(self._provenance.origin_names)
+        self._raft.log.lineage.store_in_checkpoint(checkpoint)
         rows = self._overlay.freeze_rows()
         self._checkpoint_deadline_ms, self._state_bytes = inf, len(checkpoint.state)
 
@@ -218,7 +219,7 @@ class Checkpoints:
             raft.follower.needs_state_transfer = False
             return None
         try:
-            self._machine.check_ancestry(checkpoint)
+            self._machine.check_ancestry(checkpoint, raft.log.lineage)
         except UnknownAncestry:
             raise  # No evidence against the leader, so only the local state is replaced.
         except DivergedState as error:
@@ -240,7 +241,7 @@ class Checkpoints:
             self.install_count += 1
             self.index = checkpoint.index
             self._checkpoint_deadline_ms = inf
-            raft.install_checkpoint(checkpoint.index, checkpoint.term)
+            raft.install_checkpoint(checkpoint)
             self._machine.restore_checkpoint(checkpoint)
             self._provenance.restore_checkpoint(checkpoint)
 

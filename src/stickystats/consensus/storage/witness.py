@@ -2,14 +2,26 @@
 
 import struct
 import zlib
+from typing import NamedTuple
 
 import msgspec
 
+from stickystats.consensus.lineage import UNKNOWN_BOOT_ID
+from stickystats.consensus.log import Log
 from stickystats.consensus.messages import Boot, Compact
 from stickystats.consensus.storage.segments import Batch
 
 WITNESS_VERSION = 1
 _HEADER = struct.Struct("<BHI")  # version, body size, checksum
+# Follows the body, where version 0.7.0 ignores it: the body's checksum, and an `Anchor`.
+_TRAILER = struct.Struct("<IQQ")
+
+
+class Anchor(NamedTuple):
+    """A committed entry that the disk holds, and its id in the `Lineage`."""
+
+    commit_index: int = 0
+    boot_id: int = UNKNOWN_BOOT_ID
 
 
 class WitnessRecord(Compact):
@@ -19,19 +31,29 @@ class WitnessRecord(Compact):
     last_position: tuple[int, int]
 
 
-def encode_witness(batch: Batch, is_trusted: bool) -> bytes:
-    """Describe a disk whose last synced batch is `batch`."""
+class AnchoredRecord(WitnessRecord):
+    anchor: Anchor
+
+
+def encode_witness(batch: Batch, is_trusted: bool, log: Log, commit_index: int) -> bytes:
+    """Describe a disk whose last synced batch is `batch`, and that holds `commit_index`."""
     record = WitnessRecord(is_trusted, batch.term, batch.vote, batch.get_last_position())
     body = msgspec.msgpack.encode(record)
-    return _HEADER.pack(WITNESS_VERSION, len(body), zlib.crc32(body)) + body
+    checksum = zlib.crc32(body)
+    trailer = _TRAILER.pack(checksum, commit_index, log.lineage.get_boot_id(commit_index))
+    return _HEADER.pack(WITNESS_VERSION, len(body), checksum) + body + trailer
 
 
-def decode_witness(data: bytes | None) -> WitnessRecord | None:
+def decode_witness(data: bytes | None) -> AnchoredRecord | None:
     """Return `None` for a missing, corrupt or newer witness: none of them proves anything."""
     if data is None or len(data) < _HEADER.size:
         return None
     version, size_bytes, checksum = _HEADER.unpack_from(data)
-    body = data[_HEADER.size : _HEADER.size + size_bytes]
+    end_offset = _HEADER.size + size_bytes
+    body = data[_HEADER.size : end_offset]
     if version != WITNESS_VERSION or not body or zlib.crc32(body) != checksum:
         return None
-    return msgspec.msgpack.decode(body, type=WitnessRecord)
+    trailer_checksum, *fields = _TRAILER.unpack_from(data + bytes(_TRAILER.size), end_offset)
+    record = msgspec.msgpack.decode(body, type=WitnessRecord)
+    anchor = Anchor(*fields) if trailer_checksum == checksum else Anchor()
+    return AnchoredRecord(record.is_trusted, record.term, record.vote, record.last_position, anchor)
