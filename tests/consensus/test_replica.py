@@ -283,3 +283,16 @@ def test_put_outside_apply_is_refused():
     records = start_group().nodes["a"].replica.records
     with pytest.raises(RuntimeError, match="only inside apply"):
         records.put(b"key", b"value")
+
+
+def test_follower_starts_its_log_write_before_it_applies_earlier_entries():
+    cluster = start_group()
+    leader, follower = (cluster.nodes[name].replica for name in "ab")
+    is_writing, commands = [], [b"second"]
+    follower.application._on_apply = lambda *_: is_writing.append(follower.raft._is_writing)
+    # The leader proposes this as it applies the first, so one append has it and the commit index.
+    leader.application._on_apply = lambda *_: commands and leader.propose(commands.pop())
+    cluster.nodes["c"].sync_ms = (1000, 1000)
+    cluster.propose("a", b"first")
+    assert cluster.run_until(lambda: is_writing)
+    assert is_writing[0]

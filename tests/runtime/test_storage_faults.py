@@ -15,7 +15,7 @@ from stickystats.consensus.errors import DamagedState, UnrecoverableState
 from stickystats.consensus.replica import Replica
 from stickystats.consensus.settings import Settings
 from stickystats.runtime.storage import open_disk
-from tests.support.raft_cluster import HashChain, list_disk_jobs
+from tests.support.raft_cluster import HashChain, flush_replica, list_disk_jobs
 from tests.support.system_call_faults import MODES, start_fault_server
 
 SETTINGS = Settings(segment_bytes=500, retained_log_bytes=0)
@@ -48,7 +48,7 @@ def boot_replica(directory, has_peers):
 
 
 def run_disk_jobs(replica):
-    while jobs := list_disk_jobs(replica, replica.flush()):
+    while jobs := list_disk_jobs(replica, flush_replica(replica)):
         for job in jobs:
             job.complete(job.run())
 

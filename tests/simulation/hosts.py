@@ -16,7 +16,7 @@ from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.simulation.history import History
 from tests.simulation.scheduler import Future, require, wait_until
 from tests.support.memory_disk import MemoryDisk, SimulatedCrash
-from tests.support.raft_cluster import list_disk_jobs
+from tests.support.raft_cluster import flush_replica, list_disk_jobs
 
 EPOCH_MS = 1_800_000_000_000
 NOTIFICATION_DELAY_MS = 0.05
@@ -222,7 +222,7 @@ class Node:
             replica.tick(local_ms)
             for function, arguments in inputs:
                 function(*arguments)
-            output = replica.flush()
+            output = flush_replica(replica)
         except PROCESS_FAILURES as error:
             return self._handle_failure(error)
         group = self.group

@@ -39,6 +39,16 @@ def require(condition, message):
         raise SafetyViolation(message)
 
 
+def flush_replica(replica):
+    """Return the output of a flush, with the log write that began during it, if any."""
+    early_writes = []
+    output = replica.flush(lambda *log_write: early_writes.append(log_write))
+    if early_writes:
+        require(output.log_write is None, "two log writes are in flight")
+        [output.log_write] = early_writes
+    return output
+
+
 def list_disk_jobs(replica, output):
     """Return the disk work of `output`, with its log write as one more job."""
     log_job = DiskJob(
@@ -252,7 +262,7 @@ class RaftCluster:
         try:
             replica.tick(self.now_ms)
             action(replica)
-            output = replica.flush()
+            output = flush_replica(replica)
         except (SimulatedCrash, OSError, DamagedState) as error:
             self._handle_failure(node, error)
             return

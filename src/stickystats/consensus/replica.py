@@ -280,12 +280,18 @@ class Replica(Generic[A]):
         if self._leadership_term is not None and not self.raft.leader:
             self._report_leadership_loss()
 
-    def flush(self) -> Output:
+    def flush(self, start_log_write: Callable[[int, int, bytes], None]) -> Output:
         """Apply what is committed, flush the application, and return the work for the host.
+
+        A follower's sync is on the commit path, and applying earlier entries is not. So its log
+        write can go to `start_log_write` first, instead of into the output.
 
         A replica that has just woken up has cold caches, so each step is skipped unless it is due.
         """
         raft, probes, paths = self.raft, self.selection.probes, self.selection.paths
+        has_backlog = raft.follower and self.machine.applied_index < raft.commit_index
+        if has_backlog and (log_write := self._take_log_write()):
+            start_log_write(*log_write)
         horizon_ms = raft.now_ms + DEADLINE_MARGIN_MS
         # Any message from the leader ends a suspicion of its silence.
         if not self._has_application_message or raft.election.suspicion:
@@ -347,7 +353,7 @@ class Replica(Generic[A]):
             self.versions.propose_version()
         raft.send_messages()
         self.selection.check_leader()
-        output.log_write = self.take_log_write()
+        output.log_write = self._take_log_write()
         output.job = self.checkpoints.take_job()
         self._consensus_deadline_ms = self._compute_consensus_deadline_ms()
 
@@ -405,8 +411,7 @@ class Replica(Generic[A]):
             self._leadership_term = raft.term
             self.application.set_leadership(True)
 
-    def take_log_write(self) -> SegmentWrite | None:
-        """A host may call this before `flush` too, so that the sync overlaps the apply loop."""
+    def _take_log_write(self) -> SegmentWrite | None:
         if (batch := self.raft.take_batch()) is None:
             return None
         checkpoints = self.checkpoints
@@ -419,7 +424,7 @@ class Replica(Generic[A]):
         return self._writer.plan_write(batch)
 
     def complete_log_write(self) -> None:
-        """Report that the last `Output.log_write` is durable."""
+        """Report that the last log write is durable."""
         self.request_consensus()
         self.write_witness(self._written_batch, self.raft.is_trusted)
         self.raft.complete_batch(self._written_batch)

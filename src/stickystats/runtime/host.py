@@ -337,11 +337,7 @@ class Host(Generic[A]):
         self._has_unflushed_input = False
         replica = self._replica
         raft = replica.raft
-        # A follower's sync is on the commit path, and applying earlier entries is not.
-        has_backlog = raft.follower and replica.machine.applied_index < raft.commit_index
-        if has_backlog and (log_write := replica.take_log_write()):
-            self._segments.start_write(*log_write)
-        output = replica.flush()
+        output = replica.flush(self._segments.start_write)
         if self.comparison.is_diverged and not self._is_divergence_saved:
             self._is_divergence_saved = True
             write_private_file(self._divergence_path, b"")
