@@ -16,6 +16,8 @@ disconnected the running site. Only the chosen option was built; the others were
 - A coordinator replica that has just started has no connections, so it refuses the question for 2.5 s, one redial period.
 - systemd would retry until the original happened to restart, so the refusal has its own exit status.
 - Commands in the copy can reach an original whose certificates were renewed since, so they check too.
+- No rule protects an original that is down or cut off. A destroyed original sends the coordinator the same messages, none, and replacing
+  it is the purpose of a restore. A longer wait only moves the bound, and a confirmation is what running the restored directory already is.
 
 ## Site states
 

@@ -32,3 +32,23 @@ def test_exception_of_a_call_follows_the_output_of_every_call():
     expected = "start 1\nend 1\nstart 0\nend 0\nstart 5\nend 5\n"
     assert (result.returncode, result.stdout) == (1, expected)
     assert "ZeroDivisionError" in result.stderr
+
+
+CANCELLATION_SCRIPT = """
+import time
+from stickystats.cli.common import processes
+
+def print_item(item):
+    print(1 // item)
+    time.sleep(0.5)
+
+processes.MAX_PROCESS_COUNT = 1
+processes.run_concurrently(print_item, range(50))
+"""
+
+
+def test_exception_cancels_the_calls_that_have_not_started():
+    command = [sys.executable, "-c", CANCELLATION_SCRIPT]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert len(result.stdout.split()) < 49
+    assert "in print_item" in result.stderr

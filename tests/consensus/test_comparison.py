@@ -224,6 +224,20 @@ def test_leader_with_a_hung_disk_is_replaced_at_any_distance():
     assert cluster.get_leader() not in (None, name)
 
 
+def test_write_that_spans_a_pause_of_the_process_is_not_stalled():
+    cluster = start_group()
+    commit_commands(cluster, 1)
+    node = cluster.nodes[max(set(cluster.nodes) - {cluster.get_leader()})]
+    node.sync_ms = (1e9, 1e9)
+    commit_commands(cluster, 1)
+    node.paused_until_ms = cluster.now_ms + 20_000
+    cluster.run_for(21_000)
+    assert node.raft.get_write_age_ms() > 20_000
+    assert not node.replica.is_disk_stalled()
+    cluster.run_for(5000)
+    assert node.replica.is_disk_stalled()
+
+
 def drop_first_digest(monkeypatch, comparison, peer, matches_range):
     """Return a list that receives the first digest of `peer` whose key range matches."""
     lost_digests, receive_message = [], comparison.receive

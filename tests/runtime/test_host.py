@@ -427,15 +427,19 @@ async def test_unreadable_log_is_replaced_from_the_group(group):
         await group.commit([b"after the bad sector"])
 
 
-@use_group
-async def test_damaged_record_that_is_read_while_the_state_loads_is_repaired(group):
-    await group.stop("c")
-    path = group.configs["c"].data_directory / "records.sqlite"
+async def fail_boot_on_damaged_record(group, name):
+    await group.stop(name)
+    path = group.configs[name].data_directory / "records.sqlite"
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("UPDATE contents SET value = x'00'")
     with pytest.MonkeyPatch.context() as patch, pytest.raises(DamagedState):
         patch.setattr(HashChain, "restore", lambda self, state: self.get_commands())
-        group.start("c")
+        group.start(name)
+
+
+@use_group
+async def test_damaged_record_that_is_read_while_the_state_loads_is_repaired(group):
+    await fail_boot_on_damaged_record(group, "c")
     group.start("c")
     assert group.hosts["c"].get_state() == "recovering"
     await group.commit([b"after the damage"])
@@ -447,13 +451,7 @@ async def test_collection_of_a_failed_cursor_does_not_interrupt_setting_files_as
         gc.collect()
         set_aside_file(*arguments)
 
-    await group.stop("c")
-    path = group.configs["c"].data_directory / "records.sqlite"
-    with closing(sqlite3.connect(path)) as connection, connection:
-        connection.execute("UPDATE contents SET value = x'00'")
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(DamagedState):
-        patch.setattr(HashChain, "restore", lambda self, state: self.get_commands())
-        group.start("c")
+    await fail_boot_on_damaged_record(group, "c")
     with pytest.MonkeyPatch.context() as patch, pause_garbage_collection():
         patch.setattr(database, "set_aside_file", collect_and_set_aside)
         group.start("c")

@@ -10,7 +10,8 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperCommand, TyperOption
 
-from stickystats.cli.common.messages import format_error, needs_traceback, print_error
+from stickystats.cli.common.messages import needs_traceback, print_error
+from stickystats.filesystem.errors import format_error
 
 # Each module exports a Typer `app`. These become command groups, by name.
 COMMAND_MODULES = {

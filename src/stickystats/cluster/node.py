@@ -28,6 +28,7 @@ import msgspec
 import uvloop
 
 from stickystats.consensus.errors import DamagedState, RestartRequired, UnsupportedFormat
+from stickystats.filesystem.errors import format_error
 from stickystats.filesystem.presence import is_present, list_matches
 from stickystats.runtime.config import (
     ConfigError,
@@ -117,7 +118,7 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         restart = Restart()
     except Exception as error:
         is_expected = isinstance(error, ConfigError | UnsupportedFormat)
-        logger.critical("replica failed: %s", error, exc_info=not is_expected)
+        logger.critical("replica failed: %s", format_error(error), exc_info=not is_expected)
         return NO_RESTART_STATUS if isinstance(error, OriginalStillRunning) else 1
     if restart is not None:
         logger.info("restarting", extra={"overrides_quorum": restart.overrides_quorum})
@@ -245,4 +246,4 @@ if __name__ == "__main__":
     try:
         sys.exit(run_node(Path(sys.argv[1]), OVERRIDE_ARGUMENT in sys.argv[2:]))
     except (ConfigError, OSError) as start_error:
-        sys.exit(f"error: {start_error}")
+        sys.exit(f"error: {format_error(start_error)}")

@@ -42,6 +42,7 @@ from stickystats.consensus.storage.segments import Batch
 from stickystats.versions import BASE_PROTOCOL_VERSION
 
 MAX_UNSYNCED_MESSAGES = 256
+MIN_PAUSE_MS = 1000  # A timer that is this late shows that the whole process was paused.
 
 
 def compute_rank(name: str) -> bytes:
@@ -68,7 +69,7 @@ class Raft:
         self.settings = settings
         self.random = random
         self.quorum = Quorum(len(peer_names) + 1)
-        self.now_ms = now_ms
+        self.now_ms = self.resume_ms = now_ms  # `resume_ms` is the end of the latest pause.
         self.outbox: list[tuple[str, Message]] = []
         self.disconnected_names: set[str] = set()
         self.slow_names: set[str] = set()  # set by `Selection`
@@ -111,6 +112,8 @@ class Raft:
         overdue_ms = now_ms - (self.leader or self.election).deadline_ms
         stall_ms = overdue_ms if overdue_ms < elapsed_ms else elapsed_ms
         if stall_ms > self.settings.stall_threshold_ms:
+            if stall_ms >= MIN_PAUSE_MS:
+                self.resume_ms = now_ms
             if self.leader:
                 self.leader.extend_timeouts(stall_ms)
             else:

@@ -359,8 +359,10 @@ class Replica(Generic[A]):
 
     def is_disk_stalled(self) -> bool:
         """Return whether a log write, or a checkpoint that blocks the apply loop, is overdue."""
-        age_ms = max(self.raft.get_write_age_ms(), self.checkpoints.get_blocking_job_age_ms())
-        return age_ms >= DISK_STALL_MS
+        raft = self.raft
+        age_ms = max(raft.get_write_age_ms(), self.checkpoints.get_blocking_job_age_ms())
+        # A pause of the process stops its disk threads too.
+        return min(age_ms, raft.now_ms - raft.resume_ms) >= DISK_STALL_MS
 
     def _is_blocked_by_disk(self) -> bool:
         """Return whether the followers commit entries that this leader's disk holds up."""

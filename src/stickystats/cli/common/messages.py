@@ -24,9 +24,3 @@ def needs_traceback(error: Exception) -> bool:
     is_own_error = type(error).__module__.startswith("stickystats.")
     is_expected = is_own_error or isinstance(error, ValueError | OSError)
     return not is_expected or bool(os.environ.get("STICKYSTATS_TRACEBACK"))
-
-
-def format_error(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename is not None:
-        return f"{error.filename}: {error.strerror}"
-    return str(error) or type(error).__name__

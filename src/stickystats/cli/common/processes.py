@@ -3,13 +3,14 @@
 import multiprocessing
 import os
 import signal
-import sys
 import threading
+import traceback
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import redirect_stdout
+from dataclasses import dataclass
 from io import StringIO
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 PROCESSES_PER_CORE = 5  # Each mostly waits for its site.
 MAX_PROCESS_COUNT = 40
@@ -18,31 +19,54 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+@dataclass
+class _Outcome(Generic[Result]):
+    output: str
+    result: Result | Exception
+
+
 def run_concurrently(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
     """Return the results, and print each call's output, in the order of `items`.
 
-    If calls raise, the first exception is raised after the output of every call.
+    An exception or an interrupt cancels the calls that have not started. The first exception of a
+    call is raised after the output of every call that has.
     """
     if len(items) <= 1:
         return list(map(function, items))
     process_count = min(len(items), PROCESSES_PER_CORE * (os.cpu_count() or 1), MAX_PROCESS_COUNT)
     context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(process_count, context, _initialize_worker) as executor:
-        futures = [executor.submit(_capture_output, function, item) for item in items]
+    results: list[Result] = []
+    errors: list[Exception] = []
+    executor = ProcessPoolExecutor(process_count, context, _initialize_worker)
+    try:
+        futures = [executor.submit(_capture_outcome, function, item) for item in items]
         for future in futures:
-            error = future.exception()
-            sys.stdout.write(getattr(error, "captured_output", "") if error else future.result()[1])
-            sys.stdout.flush()
-    return [future.result()[0] for future in futures]
+            if future.cancelled():
+                continue
+            outcome = future.result()
+            print(outcome.output, end="", flush=True)
+            if isinstance(outcome.result, Exception):
+                errors.append(outcome.result)
+                for other_future in futures:
+                    other_future.cancel()
+            else:
+                results.append(outcome.result)
+    finally:
+        executor.shutdown(cancel_futures=True)
+    if errors:
+        raise errors[0]
+    return results
 
 
-def _capture_output(function: Callable[[Item], Result], item: Item) -> tuple[Result, str]:
+def _capture_outcome(function: Callable[[Item], Result], item: Item) -> _Outcome[Result]:
+    result: Result | Exception
     with redirect_stdout(StringIO()) as output:
         try:
-            return function(item), output.getvalue()
+            result = function(item)
         except Exception as error:
-            vars(error)["captured_output"] = output.getvalue()  # Pickled with the exception.
-            raise
+            error.add_note(traceback.format_exc())  # A traceback is not pickled.
+            result = error
+    return _Outcome(output.getvalue(), result)
 
 
 def _initialize_worker() -> None:

@@ -9,9 +9,10 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from stickystats.cli.common.confirmation import YesOption, confirm_action
-from stickystats.cli.common.messages import format_error, needs_traceback, print_warning
+from stickystats.cli.common.messages import needs_traceback, print_warning
 from stickystats.cli.common.options import DatasetOption, SiteDirectory, TimeoutOption
 from stickystats.client.columns import format_value
+from stickystats.filesystem.errors import format_error
 
 if TYPE_CHECKING:
     from stickystats.protocol.repair_messages import RepairReport
