@@ -352,6 +352,9 @@ def test_term_of_an_abandoned_restore_does_not_reach_a_running_group(seed, sync_
     mount_disk(cluster, name, late_disks[name])
     cluster.nodes[name].sync_ms = (sync_ms / 2, sync_ms)
     cluster.start(name)
+    cluster.run_for(1000)
+    [other_name] = set(cluster.nodes) - {name, cluster.get_leader()}
+    cluster.call(other_name, lambda replica: replica.raft.election.start_pre_vote())
     cluster.run_for(60_000)
     cluster.settle()
     assert all(node.replica.term < MIN_TERM_GAP for node in cluster.nodes.values())

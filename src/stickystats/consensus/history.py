@@ -113,6 +113,11 @@ class HistoryGuard:
             raft.enter_term(message.term)
         return True
 
+    def is_term_withheld(self, peer_term: int) -> bool:
+        """Return whether a reply to a pre-vote must wait for `check_abandoned_term`."""
+        raft = self._raft
+        return raft.now_ms < self._earlier_leader[1] and raft.term - peer_term > MIN_TERM_GAP
+
     def record_append(self, message: Append) -> None:
         """Call this before the append of the current term's leader is compared with the log."""
         self._support_level = self._get_support_level(message)

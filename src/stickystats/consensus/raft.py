@@ -167,7 +167,7 @@ class Raft:
                 self._receive_proposal(sender, message)
             case ReadRequest() if is_current and self.leader:
                 self.leader.add_read(sender, message.request_id)
-            case PreVoteRequest():
+            case PreVoteRequest() if not self.history.is_term_withheld(message.term):
                 self.election.receive_pre_vote_request(sender, message)
             case PreVoteReply():
                 self.election.receive_pre_vote_reply(sender, message)

@@ -13,8 +13,8 @@ from stickystats.consensus.storage.segments import Batch
 
 WITNESS_VERSION = 1
 _HEADER = struct.Struct("<BHI")  # version, body size, checksum
-# Follows the body, where version 0.7.0 ignores it: the body's checksum, and an `Anchor`.
-_TRAILER = struct.Struct("<IQQ")
+# Follows the body, where version 0.7.0 ignores it. Its checksum continues the body's.
+_ANCHOR = struct.Struct("<QQ")
 
 
 class Anchor(NamedTuple):
@@ -35,12 +35,17 @@ class AnchoredRecord(WitnessRecord):
     anchor: Anchor
 
 
+def _encode_anchor(anchor: Anchor, body_checksum: int) -> bytes:
+    data = _ANCHOR.pack(*anchor)
+    return data + zlib.crc32(data, body_checksum).to_bytes(4)
+
+
 def encode_witness(batch: Batch, is_trusted: bool, log: Log, commit_index: int) -> bytes:
     """Describe a disk whose last synced batch is `batch`, and that holds `commit_index`."""
     record = WitnessRecord(is_trusted, batch.term, batch.vote, batch.get_last_position())
     body = msgspec.msgpack.encode(record)
     checksum = zlib.crc32(body)
-    trailer = _TRAILER.pack(checksum, commit_index, log.lineage.get_boot_id(commit_index))
+    trailer = _encode_anchor(Anchor(commit_index, log.lineage.get_boot_id(commit_index)), checksum)
     return _HEADER.pack(WITNESS_VERSION, len(body), checksum) + body + trailer
 
 
@@ -53,7 +58,8 @@ def decode_witness(data: bytes | None) -> AnchoredRecord | None:
     body = data[_HEADER.size : end_offset]
     if version != WITNESS_VERSION or not body or zlib.crc32(body) != checksum:
         return None
-    trailer_checksum, *fields = _TRAILER.unpack_from(data + bytes(_TRAILER.size), end_offset)
     record = msgspec.msgpack.decode(body, type=WitnessRecord)
-    anchor = Anchor(*fields) if trailer_checksum == checksum else Anchor()
+    anchor = Anchor(*_ANCHOR.unpack_from(data + bytes(_ANCHOR.size), end_offset))
+    if not data.startswith(_encode_anchor(anchor, checksum), end_offset):
+        anchor = Anchor()
     return AnchoredRecord(record.is_trusted, record.term, record.vote, record.last_position, anchor)
