@@ -95,12 +95,13 @@ def test_disk_from_before_old_copies_of_every_disk_copies_the_group(network):
 
 
 def test_disk_of_an_abandoned_override_suspends_no_token(network):
+    wait_for_trusted_replicas(network)
     early_disks = save_group(network, "coordinator")
-    leader, name, _ = network.get_leader("coordinator"), *network.get_followers("coordinator")
-    dead_name = next(it for it in early_disks if it not in (leader, name))
+    name, dead_name, _ = early_disks
     network.reboot_node(dead_name)
     network.reboot_node(name)
     network.start_node(name)
+    wait_until(lambda: "leader" not in network.get_states("coordinator").values())
     directory = network.directory / "coordinator"
     run_command("cluster", "override-quorum", directory, "--node", name, "--yes")
     network.start_node(dead_name)
