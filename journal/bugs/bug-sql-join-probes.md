@@ -25,7 +25,8 @@ only if one format reaches both sides, and the probe changes nothing.
 format, since the control then differs too (`test_join_beside_a_converted_one_is_refused`, an expected failure). A join of two unions of systems is still refused.
 
 **Test.** `test_join_of_two_formats_is_refused_whatever_its_syntax`, `test_query_can_map_the_format_with_a_crosswalk` and
-`test_crosswalk_that_omits_an_identifier_is_refused`, with DuckDB 2.0.1.
+`test_crosswalk_that_omits_an_identifier_is_refused`, with DuckDB 1.5.6 and 2.0.1. Under 1.5.6 the first version missed `PIVOT`, which
+changes a locked setting if it is parsed within a transaction.
 
 **Cost.** One more match of every identifier, and no run of the query if the inputs have one format. Otherwise up to one run per format, and three per ordered pair that it reads.
 On a heavily loaded machine, one validation each of 300,000 persons and 3 million visits took 3.5 s instead of 2.8 s if the query read one of three formats.

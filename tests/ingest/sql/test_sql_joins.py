@@ -160,6 +160,11 @@ def test_join_of_two_formats_is_refused_whatever_its_syntax(tmp_path, statements
         load_query(tmp_path, sql, create_files(prefix), INPUTS)
 
 
+def test_rebinding_does_not_probe_joins(tmp_path):
+    sql = COUNT_VISITS.format("visits ON upper(patient) = mrn")
+    assert load_query(tmp_path, sql, create_files("00"), INPUTS, is_rebinding=True) == [0, 0, 0]
+
+
 def test_join_is_refused_if_only_the_padded_identifiers_miss(tmp_path):
     files = {
         "person.csv": "mrn,site\n" + "".join(f"{key},1\n" for key in range(95, 300)),

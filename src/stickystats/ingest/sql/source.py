@@ -98,7 +98,9 @@ class SqlSource(Source):
         with self._translate_errors():
             if self._schema is not None:  # A draft validates later, with its schema.
                 self._check_constants(self._schema)
-                if error := self._call_interruptibly(self._probes.describe_unmatched_join):
+                if not self._options.is_rebinding and (
+                    error := self._call_interruptibly(self._probes.describe_unmatched_join)
+                ):
                     raise LoadError(f"--sql {self._sql_file}: {error}")
             self._call_interruptibly(self._start_query)
         key = self._schema.key if self._schema and self._tables is None else None
@@ -119,6 +121,8 @@ class SqlSource(Source):
             connection.execute("SET max_temp_directory_size = ?", [f"{spill_bytes}B"])
             connection.execute("SET allowed_directories = ?", [[str(self._input_directory)]])
             connection.execute("SET enable_external_access = false; SET lock_configuration = true")
+            # Within a probe's transaction, DuckDB 1.5 would add a locked setting to a PIVOT.
+            self._statements = connection.extract_statements(self._query.sql)
             self._call_interruptibly(self._check_values)
 
     def _open_inputs(self) -> Iterator[Input]:
@@ -207,7 +211,7 @@ class SqlSource(Source):
     ) -> duckdb.DuckDBPyRelation:
         """Implements QueryBuilder."""
         self._create_views(templates)
-        statements = self._connection.extract_statements(self._query.sql)
+        statements = self._statements
         if not statements or statements[-1].type != duckdb.StatementType.SELECT:
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
         for statement in statements[:-1]:
