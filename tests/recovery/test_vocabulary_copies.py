@@ -61,8 +61,9 @@ def test_backup_without_a_pinned_vocabulary_replaces_no_file(
         ):
             create_backup(directory, path, PASSPHRASE)
     assert path.read_bytes() == content
-    with pytest.raises(ClusterError, match="was written, but it lacks vocabulary"):
-        create_backup(directory, tmp_path / "incomplete", PASSPHRASE)
+    for _ in range(2):  # The second replaces a file that lacks the same vocabulary.
+        with pytest.raises(ClusterError, match="was written, but it lacks vocabulary"):
+            create_backup(directory, tmp_path / "incomplete", PASSPHRASE)
     with pytest.raises(ClusterError, match="a restore would need `vocabulary upload`"):
         verify_backup(tmp_path / "incomplete", PASSPHRASE)
 

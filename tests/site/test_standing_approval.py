@@ -9,6 +9,7 @@ from stickystats.protocol.roster import get_roster_id
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import PinRoster, UpdatePolicy
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
+from stickystats.site.state.steward.offers import list_approvals
 from stickystats.site.state.steward.standing_approval import MAX_PINNED_ROSTERS
 from tests.coordinator.recovery.test_nonmember_check import OVERRIDE, apply_entry
 from tests.simulation.attacks import decrypt_reply, open_partial_batch
@@ -141,6 +142,23 @@ def test_manual_approval_makes_a_drop_permanent():
     site.submit(PinRoster(DATASET, build_roster("ab")))
     assert not offer_roster(site, build_roster("abc", 3))
     assert offer_roster(site, build_roster("a", 3))
+
+
+@pytest.mark.parametrize("lost_suffixes", ["ab", "abc"])
+def test_manual_approval_after_a_rollback_replaces_a_roster_of_a_higher_version(lost_suffixes):
+    site = create_site(1)
+    site.submit(PinRoster(DATASET, build_roster("ac", 2)))
+    site.submit(PinRoster(DATASET, lost := build_roster(lost_suffixes, 3)))
+
+    def list_optional_rosters(*rosters):
+        offers = {DATASET: DatasetOffer("epsilon", (), rosters)}
+        approvals = list_approvals(site.application.machine, offers)
+        return [approval.roster for approval in approvals if approval.is_optional]
+
+    assert list_optional_rosters(ROSTER, lost) == []
+    assert list_optional_rosters(ROSTER) == [ROSTER]
+    site.submit(PinRoster(DATASET, ROSTER))
+    assert offer_roster(site, build_roster("ab", 2))
 
 
 def test_values_open_only_after_every_site_of_a_covered_roster_has_committed():

@@ -16,6 +16,7 @@ from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
 from stickystats.site.server import methods
+from stickystats.site.server.health import SiteHealth
 from stickystats.site.server.sources import source_checks
 from stickystats.site.server.sources.source_checks import SourceChecks
 from stickystats.site.server.storage import store_sync
@@ -110,6 +111,26 @@ def test_failed_cleanup_does_not_report_an_older_format(replica):
 
     async def verify_store(sync):
         assert await sync._verify_store(KEY, False) and not sync.migration_statuses
+
+    run_store_sync(replica, stores, {}, verify_store)
+
+
+def test_store_whose_migration_fails_is_not_reported_as_usable(replica):
+    stores = Mock(migrate=Mock(side_effect=store_sync.MigrationPending("no space")))
+    confirmation = Mock(is_source_unavailable=lambda _: False)
+
+    async def verify_store(sync):
+        health = SiteHealth(
+            replica, Mock(), sync.copies, confirmation, sync.migration_statuses, None
+        )
+        sync.copies.record_install(KEY)
+        await sync._verify_store(KEY, False)
+        assert health.get_details()["intact_stores"] == []
+        assert health.find_blocked_datasets() == {"people": "store_missing"}
+        stores.migrate.side_effect = None
+        await sync._verify_store(KEY, False)
+        assert health.get_details()["intact_stores"] == ["people s1"]
+        assert not health.find_blocked_datasets()
 
     run_store_sync(replica, stores, {}, verify_store)
 

@@ -203,6 +203,7 @@ async def wait_for_boot(
             return status
         if time.monotonic() > deadline_s:
             cause = status.details.get("error") or describe_recovery(status) or status.state
+            cause = "; ".join([cause, *status.details.get("problems", ())])
             raise ClusterError(
                 f"{node.name} has not rejoined {REJOIN_TIMEOUT_S:g} s after its restart "
                 f"({cause}); no other replica was stopped"

@@ -16,7 +16,6 @@ from typing import Self
 import msgspec
 from msgspec.structs import replace
 
-from stickystats.protocol.added_fields import has_added_content
 from stickystats.protocol.messages import SiteEvent
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
@@ -151,8 +150,7 @@ class StewardClient:
 
     def submit_command(self, command: commands.StewardCommand) -> int:
         """Apply `command` at the site, at most once, and return its event number."""
-        if has_added_content(command):
-            command = convert_command(command, self.get_protocol_version())
+        command = convert_command(command, self.get_protocol_version())
         call_id, actor = secrets.token_bytes(16), get_actor()
         while True:  # It repeats only if another client's command was applied meanwhile.
             call = commands.StewardCall(call_id, self.call_leader(methods.GetLastCallId()))

@@ -1,12 +1,24 @@
 """What a coordinator and its sites do before and after they have protocol version 8."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from stickystats.coordinator.state import commands
 from stickystats.protocol import messages
 from stickystats.protocol.state_format import STATE_FORMAT
-from stickystats.site.state.commands import PinRoster, PinTransitionalRoster, UpdatePolicy
+from stickystats.query.events.event_order import rank_added_columns
+from stickystats.query.schema.model import decode_schema, encode_schema
+from stickystats.site.state.commands import (
+    ApproveSchemas,
+    CreateDataset,
+    PinRoster,
+    PinTransitionalRoster,
+    UpdatePolicy,
+)
 from stickystats.site.state.steward.command_versions import convert_command
+from stickystats.steward.client import StewardClient
+from tests.coordinator.state.registry.test_schemas import create_labs_schema
 from tests.simulation.direct import ROSTER, DirectGroup, HonestCoordinator
 from tests.simulation.fixtures import DATASET
 
@@ -67,6 +79,20 @@ def test_standing_approval_needs_both_sides(coordinator):
 def test_transitional_roster_is_an_ordinary_approval_under_version_7():
     command = PinTransitionalRoster(DATASET, ROSTER)
     assert convert_command(command, 7) == PinRoster(DATASET, ROSTER)
+    assert convert_command(command, 8) == command
+
+
+@pytest.mark.parametrize("is_new_dataset", [False, True])
+def test_schema_with_a_sort_rank_is_not_sent_to_a_site_of_version_7(is_new_dataset):
+    old, new = create_labs_schema("value"), create_labs_schema("unit", "value")
+    schemas = (old, encode_schema(rank_added_columns(decode_schema(old), decode_schema(new))))
+    command = ApproveSchemas(DATASET, schemas)
+    if is_new_dataset:
+        command = CreateDataset(ROSTER, schemas, "rho", "1")
+    client = Mock(get_protocol_version=lambda: 7)
+    with pytest.raises(ValueError, match=UPGRADE_MESSAGE):
+        StewardClient.submit_command(client, command)
+    assert not client.call_leader.called
     assert convert_command(command, 8) == command
 
 

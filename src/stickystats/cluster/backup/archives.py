@@ -9,7 +9,7 @@ import shutil
 import sqlite3
 import tarfile
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Collection, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -149,10 +149,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
                 raise ValueError(f"{path} does not read back as it was written")
             _verify_ledger(restored, required_index, config.group, site_keys, is_present(path))
             if (omission := _check_vocabularies(restored, config.role)) and is_present(path):
-                raise ValueError(
-                    f"no replica on this machine has an intact copy of {omission}, so {path} is "
-                    f"not replaced; {VOCABULARY_REMEDY}, or name a new file"
-                )
+                _check_replaced_vocabularies(path, passphrase, vocabularies)
             if config.role == "coordinator" and is_present(path):
                 _check_replaced_backup(path, passphrase, restored)
         except (sqlite3.Error, DamagedState) as error:
@@ -460,6 +457,17 @@ def _check_vocabularies(directory: Path, role: Role) -> str | None:
         omission = describe_missing_vocabularies(directory, state)
     restore_vocabularies(directory, [])
     return omission
+
+
+def _check_replaced_vocabularies(path: Path, passphrase: str, names: Collection[str]) -> None:
+    """Raise if the backup `path` has a vocabulary that is not among the member `names`."""
+    for name, _ in _read_members(path, passphrase):
+        if is_vocabulary_member(name) and name not in names:
+            raise ValueError(
+                f"no replica on this machine has an intact copy of vocabulary "
+                f"{Path(name).name[:12]}, so {path} is not replaced; {VOCABULARY_REMEDY}, "
+                "or name a new file"
+            )
 
 
 def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None:

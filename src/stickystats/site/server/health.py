@@ -13,6 +13,7 @@ from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.steward.history_server import ROLLBACK_MESSAGE
 from stickystats.site.server.steward.restore_problems import list_restore_problems
+from stickystats.site.server.storage.store_sync import MIGRATION_RUNNING
 from stickystats.site.server.workers import DrawWorkers
 from stickystats.site.state.spending import get_period_spending
 
@@ -44,7 +45,11 @@ class SiteHealth:
             "stores": {
                 _describe_store(key): state for key, state in self._copies.get_states().items()
             },
-            "intact_stores": list(map(_describe_store, self._copies.list_intact_keys())),
+            "intact_stores": [
+                _describe_store(key)
+                for key in self._copies.list_intact_keys()
+                if key not in self._migration_statuses
+            ],
         }
 
     def list_problems(self) -> Iterator[str]:
@@ -82,7 +87,8 @@ class SiteHealth:
             return "source_unavailable"
         if (snapshot := dataset.current_snapshot) is not None:
             key = StoreKey(name, snapshot, dataset.snapshots[snapshot].fingerprint)
-            if not key.fingerprint or self._is_store_missing(key):
+            has_failed = self._migration_statuses.get(key, MIGRATION_RUNNING) != MIGRATION_RUNNING
+            if not key.fingerprint or has_failed or self._is_store_missing(key):
                 return "store_missing"
         if (cap := dataset.policy.period_cap) is not None:
             day = self._replica.get_time_ms() // MILLISECONDS_PER_DAY

@@ -27,6 +27,7 @@ from stickystats.query.schema.model import (
     Schema,
     decode_schema,
     encode_schema,
+    has_sort_ranks,
     is_schema_subset,
 )
 
@@ -99,10 +100,9 @@ def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
 
 
 def check_rank_support(state: CoordinatorState, schema: bytes, sites: Sequence[str]) -> None:
-    """A site of an earlier version cannot decode a schema that has a `sort_rank`."""
     versions = state.protocol_versions
     old_sites = [site for site in sites if versions.get(site, 0) < SORT_RANK_PROTOCOL_VERSION]
-    if old_sites and any(column.sort_rank for column in decode_schema(schema).list_all_columns()):
+    if old_sites and has_sort_ranks(schema):
         raise ValueError(
             f"{describe_sites(old_sites)} must upgrade to version 0.8.0 and connect, before it can "
             "approve an added event column whose name sorts before an existing one"

@@ -34,6 +34,7 @@ from stickystats.site.server.storage.transfer import fetch_store
 from stickystats.site.server.storage.uploads import UploadReceiver
 from stickystats.store.manifest import MigrationPending
 
+MIGRATION_RUNNING = "the rewrite is running"
 SYNC_INTERVAL_S = 2.0
 LISTING_LIFETIME_S = 30.0  # How long a slow verification's result waits for the next request.
 RENEWAL_TIMEOUT_S = 3.0
@@ -195,7 +196,7 @@ class StoreSync:
     def _check_store(self, key: StoreKey, is_full_read: bool, is_current: bool) -> None:
         """A store whose migration fails is still intact. The next check tries again."""
         if (manifest := self._stores.verify(key, is_full_read)).needs_migration:
-            self.migration_statuses.setdefault(key, "the rewrite is running")
+            self.migration_statuses.setdefault(key, MIGRATION_RUNNING)
         try:
             # In the current format, this only deletes what an interrupted migration left.
             with nullcontext() if manifest.needs_migration else suppress(MigrationPending):

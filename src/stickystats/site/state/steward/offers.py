@@ -91,7 +91,12 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
             for roster in rosters
             if get_roster_id(roster) not in pinned
         ]
-        if active_ids and replaces_approved_roster(dataset, rosters[0], machine.get_roster):
+        proposed_ids = [get_roster_id(roster) for roster in rosters[1:]]
+        if (
+            active_ids
+            and dataset.policy.approved_roster_id not in proposed_ids
+            and replaces_approved_roster(dataset, rosters[0], machine.get_roster)
+        ):
             approved = machine.get_roster(dataset.policy.approved_roster_id or b"")
             approvals.append(
                 Approval("roster", name, dataset.unit, rosters[0], (), approved, is_optional=True)

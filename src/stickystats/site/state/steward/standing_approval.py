@@ -39,7 +39,8 @@ def replaces_approved_roster(
     if dataset.policy.approved_roster_id is None:
         return False
     approved = get_roster(dataset.policy.approved_roster_id)
-    return roster.version >= approved.version and roster.members != approved.members
+    # A coordinator's rollback lowers the version, and `can_pin_roster` covers no lower one.
+    return roster.members != approved.members or roster.version < approved.version
 
 
 def record_manual_approval(
