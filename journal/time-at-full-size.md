@@ -186,3 +186,23 @@ and it saturates at half of this rate.
 | Question | Smallest cluster |
 |---|---|
 | With 1,500-byte packets, does a backlog drain without an error while a machine is dead? Does a power failure of every machine under load lose a release? After a coordinator's rollback at 40 sites, does every document return, and how long do the repair and `cluster reconcile` take? | The reference network |
+
+`ab58379a`, with 1,500-byte packets; one run each. At 100 and 200 a second, p50 / p99 were 463 / 901 and 778 / 1,297 ms, as with large packets.
+
+| At 250 a second, 40 s each | p50, ms | Result |
+|---|---|---|
+| No fault | 1,469 | p99 3.4 s: the network is near its capacity. |
+| A site machine loses power for 13 s. | 2,629 | 4.7% got 429. The backlog drained. |
+| A coordinator machine does. | 1,685 | 0.5% got 429, and 3% a 503 from the recovering replica, which the load driver does not retry. |
+| Every coordinator machine, for 4 s | 19,841 | The load driver saturated. |
+| All twelve machines, for 4 s | | The same. All 123 replicas recovered without an operator. |
+
+All 49,051 documents read back identically, their values were right at one site each, and all 40 ledgers had the expected charges.
+
+**Wrong guess:** that the coordinator stays overloaded after a full outage, since 6,628 requests were still open 200 s after the load.
+The driver's four processes were at 100% CPU, in TLS handshakes that its own 2 s timeout ended and its 50 ms retry repeated. In a second run,
+a Python client on another machine got new releases in 0.3 to 2.1 s throughout, and no coordinator process used over 52% of a core.
+
+**Rollback.** The coordinator then returned to disks that lacked about 51,000 of 57,000 releases. The first new release came after
+281 s, so the repair recovers about 180 a second. All 1,995 sampled documents had their old bytes, by id and by a repeat.
+`cluster reconcile` took 44 s on 8 cores, for 150,601 draws at each of 40 sites. Only its last three lines were kept, which agree.

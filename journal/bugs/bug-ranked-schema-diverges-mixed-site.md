@@ -10,6 +10,7 @@ the commands' own added fields, and a schema is opaque bytes there.
 
 **Fix.** `convert_command` refuses such a schema below protocol version 8. The command now passes everything through it, since the
 leader may have 0.7.0. Refusing in the state machine instead would need the exact text of 0.7.0, because a call's outcome is replicated.
+The tester's script now stops earlier, since the coordinator also refuses to add a site of 0.7.0 to a dataset with such a schema.
 
 **Test.** `tests/coordinator/commit/test_version_8.py`, `test_schema_with_a_sort_rank_is_not_sent_to_a_site_of_version_7`.
 
