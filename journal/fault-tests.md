@@ -700,3 +700,21 @@ python -m tests.faults.site_incidents --sites 40  # a rolling upgrade, and one s
 python -m tests.faults.upgrade_replay --help      # an earlier release's logs, applied by this one
 python -m tests.simulation --preset upgrades      # the negotiation of versions, under the simulator's faults
 ```
+
+## Two rollbacks at once
+
+CI never overlapped the coordinator's rollback with a site's, and `restore_both` ran only by request. `roll_back_both` does the same with old disks,
+which both groups must detect themselves. `test_double_rollback.py` runs it, in about 35 s. It is a separate run, because the doctored records of
+`test_run.py` assume that no release is forgotten.
+
+| Find | Fix |
+|---|---|
+| [A quota showed more than its total](bugs/bug-epoch-counts-reservation-twice.md). | In the product |
+| [A pin of a transitional roster was refused](bugs/bug-transitional-pin-is-refused.md). | In the product |
+| The run deadlocked if the lost roster change needed the approval of the site whose steward the fault had locked. | That approval uses the held lock. |
+| A release that both sides had lost counted as saved for an estimate, if clients had read only its totals. | The check uses the same set of lost releases as the others. |
+
+Two checks became stricter. A published release may no longer get 404 at any time of a repair. A refusal for a pooled threshold needs a setting
+that can have raised it while that admission was open. Any setting since the statistic's first request had sufficed, even a lower one.
+
+The checker still accepts any `cancelled` refusal of the revoked analyst, since the record lacks the times of its revocations.

@@ -82,5 +82,5 @@ that changed on purpose:
 ## Not covered
 
 - No rollback left a charge without a document, so that check saw no case.
-- A site and the coordinator never lost the same interval. No rollback lost a schema, a dataset or a new site.
+- A site and the coordinator never lost the same interval ([added later](fault-tests.md#two-rollbacks-at-once)). No rollback lost a schema, a dataset or a new site.
 - P9 and cheating parties.

@@ -20,7 +20,7 @@ from tests.faults.injector import PASSPHRASE, RECOVERY_TIMEOUT_S, Injector
 from tests.faults.record import NETWORK, Action
 from tests.faults.stewards import raise_budget
 from tests.support.network import run_command
-from tests.support.recovery import wait_until_stopped
+from tests.support.recovery import save_group, wait_until_stopped
 
 LOST_DURATION_S = 2.0  # Of load that a backup lacks, at least.
 CONFIRMATION_CONCURRENCY = 3
@@ -52,6 +52,20 @@ def create_backup(injector: Injector, group: str) -> Iterator[Callable[[], None]
         yield restore_directory
 
 
+@contextmanager
+def copy_disks(injector: Injector, group: str) -> Iterator[Callable[[], None]]:
+    """Yield a function that returns every replica of the stopped `group` to its copied disk."""
+    disks = save_group(injector.network, group)
+
+    def restore_disks() -> None:
+        for node, disk in disks.items():
+            injector.network.restore_disk(node, disk)
+
+    yield restore_disks
+    for directory in disks.values():
+        shutil.rmtree(directory)
+
+
 def retry_until_success(*arguments: object) -> None:
     """Repeat `stickystats ARGUMENTS` until its exit status is 0."""
     deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
@@ -60,8 +74,8 @@ def retry_until_success(*arguments: object) -> None:
             raise TimeoutError(f"{arguments} keeps failing: {result.stdout}{result.stderr}")
 
 
-def record_action(injector: Injector, kind: str, site: str, start_s: float, value="") -> None:
-    injector.writer.write_event(Action(kind, site, value, start_s, injector.writer.get_time_s()))
+def record_action(injector: Injector, kind: str, site: str, start_s: float) -> None:
+    injector.writer.write_event(Action(kind, site, "", start_s, injector.writer.get_time_s()))
 
 
 def republish_rows(injector: Injector, site: str) -> None:
@@ -105,11 +119,15 @@ def confirm_tokens(injector: Injector, start_s: float) -> None:
 
 
 @contextmanager
-def restore_coordinator(injector: Injector, group: str, has_site: bool) -> Iterator[list[str]]:
+def restore_coordinator(
+    injector: Injector, group: str, has_site: bool, uses_old_disks: bool = False
+) -> Iterator[list[str]]:
     """Restore a backup that lacks some seconds of releases and a roster change.
 
     With `has_site`, a site loses its directory too. Its backup is older or newer than the other.
+    With `uses_old_disks`, both groups boot from copies of their disks, and must detect that.
     """
+    save_state = copy_disks if uses_old_disks else create_backup
     network, writer, operator = injector.network, injector.writer, injector.operator
     with operator.action_lock, ExitStack() as cleanup, ExitStack() as steward_lock:
         groups, site = [group], None
@@ -122,7 +140,7 @@ def restore_coordinator(injector: Injector, group: str, has_site: bool) -> Itera
         backup_s, restore_functions = writer.get_time_s(), {}
         for name in groups:
             last_backup_s = writer.get_time_s()
-            restore_functions[name] = cleanup.enter_context(create_backup(injector, name))
+            restore_functions[name] = cleanup.enter_context(save_state(injector, name))
             time.sleep(LOST_DURATION_S)
         saved_members = operator.list_members()
         operator.change_roster(kept_site=site)
@@ -140,7 +158,8 @@ def restore_coordinator(injector: Injector, group: str, has_site: bool) -> Itera
         restore_functions[group]()
         operator.reconnect_client()
         injector.start_group(group)
-        confirm_tokens(injector, start_s)
+        if not uses_old_disks:
+            confirm_tokens(injector, start_s)
         if site:
             restore_functions[site]()
             injector.start_replicas(site)
@@ -149,8 +168,7 @@ def restore_coordinator(injector: Injector, group: str, has_site: bool) -> Itera
             steward_lock.close()  # The lost roster change can need this steward's approval.
         operator.repeat_lost_change(saved_members, start_s)
         retry_until_success("network", "repair", network.directory / group)
-        added_sites = ",".join(sorted(set(operator.list_members()) - set(saved_members)))
-        record_action(injector, "repair", NETWORK, start_s, added_sites)
+        record_action(injector, "repair", NETWORK, start_s)
         if site:
             injector.start_group(site)
             for kind in ("rollback", "store_loss"):
@@ -172,4 +190,5 @@ BACKUP_FAULTS: dict[str, Callable] = {
     "restore_site_directory": restore_site_directory,
     "restore_coordinator": partial(restore_coordinator, has_site=False),
     "restore_both": partial(restore_coordinator, has_site=True),
+    "roll_back_both": partial(restore_coordinator, has_site=True, uses_old_disks=True),
 }

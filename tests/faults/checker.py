@@ -97,29 +97,13 @@ def _may_be_lost(history: History, release_id: str | None) -> bool:
     return bool(is_lost) and release_id not in history.releases
 
 
-def _may_precede_epoch(history: History, call: Call) -> bool:
-    """Once an epoch has started, a lost release gets 503, unless it needs a site that was added."""
-    return any(
-        repair.value
-        or not any(
-            repair.start_s < other.start_s and other.end_s < call.start_s
-            for other in history.calls
-            if other.status == 503 and "rollback" in other.fields.get("detail", "")
-        )
-        for repair in history.get_actions("repair")
-        if repair.start_s <= call.end_s and call.start_s <= repair.end_s
-    )
-
-
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
         is_unauthenticated = call.status == 401 and call.analyst == REVOKED_ANALYST
         is_invalid = call.status == 400 and call.has_syntax_error
         is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
-        is_expected |= call.status == 404 and (
-            _may_precede_epoch(history, call) or _may_be_lost(history, call.release_id)
-        )
+        is_expected |= call.status == 404 and _may_be_lost(history, call.release_id)
         if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"
 
@@ -142,7 +126,7 @@ def check_estimates_find_saved_releases(history: History) -> Iterator[str]:
         expected = {"id": estimate.release_id, "saved": True, "cost": "0", "refusals": []}
         actual = {name: estimate.fields.get(name) for name in expected}
         may_be_lost = history.overlaps_action("repair", estimate.start_s, estimate.start_s)
-        may_be_lost |= estimate.release_id in history.forgotten_releases
+        may_be_lost |= estimate.release_id in history.forgotten_ids
         if estimate.status not in (0, 429, 503) and actual != expected and not may_be_lost:
             yield f"the release was saved, but then: {estimate}"
 

@@ -101,6 +101,7 @@ class History:
             if not self.overlaps_action("repair", sample.start_s, sample.end_s)
         ]
         self.forgotten_releases: dict[str, Release] = {}  # See `_forget_document`.
+        self.forgotten_ids: set[str] = set()  # Also those of which clients had only the totals.
         self.pinnable_releases: dict[str, Release] = {}  # By network snapshot id: one that has it.
         self._first_seen_times_s: dict[str, float] = {}
         calls = sorted(record.select_events(Call), key=lambda call: call.end_s)
@@ -275,6 +276,7 @@ class History:
         if all(loss.site not in release.snapshots for loss in losses):
             return call
         self.pinnable_releases[release.document["snapshot"]] = release
+        self.forgotten_ids.add(release.id)
         if call.document_digest is not None:
             self.forgotten_releases.setdefault(release.id, release)
         fields = {"document_digest": None, "totals_digest": None, "fields": {"id": call.release_id}}

@@ -417,8 +417,7 @@ def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]
         injector.start_group(group)
         operator.repeat_lost_change(saved_members, start_s)
         wait_until(is_repaired, RECOVERY_TIMEOUT_S, "the coordinator is repaired")
-        added_sites = ",".join(sorted(set(operator.list_members()) - set(saved_members)))
-        writer.write_event(Action("repair", NETWORK, added_sites, start_s, writer.get_time_s()))
+        writer.write_event(Action("repair", NETWORK, "", start_s, writer.get_time_s()))
     for directory in disks.values():
         shutil.rmtree(directory)
     yield list(disks)
@@ -629,12 +628,17 @@ SITE_FAULTS = {
     "restore_site_directory",
     "interrupt_proxy",
 }
-COORDINATOR_ROLLBACKS = ("roll_back_coordinator", "restore_coordinator", "restore_both")
+COORDINATOR_ROLLBACKS = (
+    "roll_back_coordinator",
+    "restore_coordinator",
+    "restore_both",
+    "roll_back_both",
+)
 COORDINATOR_ONLY_FAULTS = {*COORDINATOR_ROLLBACKS, "lose_location"}
 # They go to the coordinator if it is free.
 COORDINATOR_FAULTS = {"kill_children", "pause_children", *COORDINATOR_ONLY_FAULTS}
 # A site's cold start during a rollback of the coordinator counts as a rollback of both, which can
-# lose confirmed data. Only the simulator and `restore_both` have that case.
+# lose confirmed data. `restore_both` and `roll_back_both` have that case, and record it.
 SITE_ROLLBACKS = ("roll_back_site", "restore_backup", "restore_site_directory")
 ROLLBACK_PERMIT_COUNTS = dict.fromkeys(COORDINATOR_ROLLBACKS, CONCURRENT_FAULT_COUNT)
 ROLLBACK_PERMIT_COUNTS |= dict.fromkeys(

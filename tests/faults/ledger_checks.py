@@ -315,7 +315,7 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         ):
             causes.add("site_policy")  # Until the steward has accounted, and allowed pooled output.
         is_pooled = history.outputs[posts[0].request_number] == "pooled"
-        if is_pooled and is_threshold_refusal(history, call, site, start_s):
+        if is_pooled and is_threshold_refusal(history, call, site):
             causes.add("site_policy")
         return causes
 

@@ -12,7 +12,7 @@ from stickystats.query.identity import get_draw_id
 from tests.faults.evaluation import open_evaluator
 from tests.faults.history import History, Release
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Json
+from tests.faults.record import NETWORK, Action, Call, Json
 from tests.support.pooled import check_pooled_result
 
 
@@ -59,43 +59,41 @@ def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tupl
                     yield statistic_id, history.get_cost([key])
 
 
-def is_threshold_refusal(history: History, call: Call, site: str, start_s: float) -> bool:
-    """Return whether `site` demands a larger t, which its steward set during the request."""
+def is_threshold_refusal(history: History, call: Call, site: str) -> bool:
+    """Return whether `site` demands a larger t, which it raised while the request was open."""
     match = re.search(
         r"max_colluding=(\d+), and the steward requires (\d+)", call.fields.get("detail", "")
     )
-    is_changed = any(
-        start_s < x.end_s and x.start_s < call.end_s for x in history.actions["pooled", site]
+    if match is None or int(match[1]) >= int(match[2]):
+        return False
+    start_s, settings = _get_admission_start_s(history, call), history.actions["pooled", site]
+    return any(
+        _may_raise_threshold(history, previous, action, start_s, call.end_s)
+        for previous, action in pairwise(settings)
+        if start_s < action.end_s and action.start_s < call.end_s
     )
-    return is_changed and match is not None and int(match[1]) < int(match[2])
 
 
 def is_raised_threshold_refusal(history: History, call: Call) -> bool:
-    """Return whether each refusing site raised its t while this admission of the request was open.
-
-    This is stricter than `is_threshold_refusal`, for runs without a restore or roster change.
-    """
+    """Return whether `is_threshold_refusal` holds for each refusing site."""
     sites = call.fields.get("sites") if call.fields.get("code") == "site_policy" else None
-    start_s = _get_admission_start_s(history, call)
+    return bool(sites) and all(is_threshold_refusal(history, call, site) for site in sites)
 
-    def has_raised_threshold(site: str) -> bool:
-        return any(
-            int(action.value) > int(earlier_value)
-            for action in history.actions["pooled", site]
-            if start_s < action.end_s and action.start_s < call.end_s
-            for earlier_value in history.get_possible_values(
-                "pooled", site, start_s, action.start_s
-            )
-        )
 
-    return bool(sites) and all(
-        is_threshold_refusal(history, call, site, start_s) and has_raised_threshold(site)
-        for site in sites
-    )
+def _may_raise_threshold(
+    history: History, previous: Action, action: Action, start_s: float, end_s: float
+) -> bool:
+    """A value counts from the steward's latest roster, so an equal one can be more for another."""
+    earlier_values = history.get_possible_values("pooled", action.site, start_s, action.start_s)
+    is_larger = any(int(action.value) > int(value) for value in earlier_values)
+    return is_larger or history.overlaps_action("roster", min(previous.start_s, start_s), end_s)
 
 
 def _get_admission_start_s(history: History, refusal: Call) -> float:
-    """A GET reads the outcome of its release's latest POST, and a POST can join an open request."""
+    """A GET reads the outcome of its release's latest POST, and a POST can join an open request.
+
+    A POST before a drop can have opened it under another id, and a rollback can undo its end.
+    """
     posts = history.get_posts(refusal)
     admitted_posts = [
         post
@@ -109,8 +107,12 @@ def _get_admission_start_s(history: History, refusal: Call) -> float:
     return min(
         call.start_s
         for call in (latest, *posts)
-        if None in (call.release_id, latest.release_id) or call.release_id == latest.release_id
-        if call is latest or history.may_be_open(call, latest.start_s, refusal.end_s)
+        if None in (call.release_id, latest.release_id)
+        or call.release_id == latest.release_id
+        or history.overlaps_action("drop", call.start_s, refusal.end_s)
+        if call is latest
+        or history.may_be_open(call, latest.start_s, refusal.end_s)
+        or history.may_be_rolled_back(call.start_s, refusal.end_s)
     )
 
 

@@ -4,7 +4,7 @@ import random
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 from benchmarks.traffic import DATASET
@@ -38,6 +38,7 @@ class Operator:
         self.keeps_membership = False  # Whether every drop is one of a site's outage.
         self._coordinator_directory = cluster_directory / COORDINATOR_GROUP
         self._unreachable_site: str | None = None
+        self._locked_site: str | None = None  # The caller holds its steward's `action_lock`.
         self._writer = writer
         self._random = random.Random(f"{seed} operator")
         self._members = {site.name for site in self.client.get_dataset(DATASET).sites}
@@ -59,7 +60,10 @@ class Operator:
         self.activate_roster(members)
 
     def change_roster(self, kept_site: str | None = None) -> None:
-        """Drop a site, return a dropped one, or do both in one change."""
+        """Drop a site, return a dropped one, or do both in one change.
+
+        The caller holds the `action_lock` of the steward of `kept_site`.
+        """
         dropped_sites = sorted(self.stewards.keys() - self._members)
         can_drop = len(self._members) > max(MIN_MEMBER_COUNT, len(self._fixed_sites) + 1)
         max_dropped_count = 1 if self.keeps_membership else MAX_DROPPED_SITE_COUNT
@@ -71,7 +75,9 @@ class Operator:
             members.remove(self._random.choice(sorted(members - self._fixed_sites - {kept_site})))
         if kind in ("return", "replace"):
             members.add(self._random.choice(dropped_sites))
+        self._locked_site = kept_site
         self.activate_roster(members)
+        self._locked_site = None
 
     def add_every_site(self, keeps_membership: bool = False) -> None:
         with self.action_lock:
@@ -148,7 +154,7 @@ class Operator:
                 pending = []
             self.manual_approval_count += len(pending)
             with ThreadPoolExecutor(len(members)) as executor:
-                list(executor.map(_approve_offers, pending))
+                list(executor.map(self._approve_offers, pending))
             return dataset.proposed_roster is None
         return False
 
@@ -166,14 +172,15 @@ class Operator:
                     end_s = self._writer.get_time_s()
                     self._writer.write_event(Action("abandon", NETWORK, release.id, start_s, end_s))
 
-
-def _approve_offers(steward: stewards.Steward) -> None:
-    with steward.action_lock:
-        try:
-            approve_all(steward.site_directory, f"rho={stewards.AMPLE_BUDGET}", skips_optional=True)
-        except ValueError as error:
-            if "no pending offer" not in str(error):  # An approval that timed out has applied.
-                raise
-        if not steward.live_sources:
-            stewards.retry_command(steward.get_budget)
-            stewards.prepare_site(steward)
+    def _approve_offers(self, steward: stewards.Steward) -> None:
+        with nullcontext() if steward.site == self._locked_site else steward.action_lock:
+            try:
+                approve_all(
+                    steward.site_directory, f"rho={stewards.AMPLE_BUDGET}", skips_optional=True
+                )
+            except ValueError as error:
+                if "no pending offer" not in str(error):  # An approval that timed out has applied.
+                    raise
+            if not steward.live_sources:
+                stewards.retry_command(steward.get_budget)
+                stewards.prepare_site(steward)

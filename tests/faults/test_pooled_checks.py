@@ -1,10 +1,10 @@
-"""The upgrade test accepts a pooled request's refusal only if a steward raised t during it."""
+"""The checker accepts a pooled request's refusal only if a steward raised t during it."""
 
 import pytest
 
 from tests.faults.history import History
 from tests.faults.pooled_checks import is_raised_threshold_refusal
-from tests.faults.record import Action, Call, Catalogue, Record, Request
+from tests.faults.record import NETWORK, Action, Call, Catalogue, Record, Request
 
 SITE, RELEASE_ID = "site-01", "ab" * 32
 DETAIL = "the pooled release has max_colluding=0, and the steward requires 1"
@@ -25,6 +25,11 @@ def create_change(start_s, value="1", site=SITE):
 
 
 POST, CHANGE, REFUSAL = create_post(100), create_change(102), create_refusal()
+ROSTER_CHANGE, DROP = (
+    Action("roster", NETWORK, SITE, 95, 96),
+    Action("drop", "site-02", "", 105, 106),
+)
+REDIRECT = Call("GET", "ada", "url", 107, 108, 308, release_id="cd" * 32, fields={"id": RELEASE_ID})
 FIRST_REFUSAL = [create_post(50), create_change(52), create_refusal(55)]
 ACCEPTED_CASES = {
     "poll": [POST, CHANGE, REFUSAL],
@@ -33,6 +38,8 @@ ACCEPTED_CASES = {
     "poll_of_joined_post": [POST, CHANGE, create_post(105), REFUSAL],
     "repeated_poll": [*FIRST_REFUSAL, REFUSAL],
     "poll_of_earlier_release": [*FIRST_REFUSAL, create_post(100, "cd" * 32), REFUSAL],
+    "equal_value_for_a_new_roster": [create_change(90), ROSTER_CHANGE, POST, CHANGE, REFUSAL],
+    "successor": [create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL],
 }
 REJECTED_CASES = {
     "no_change": [POST, REFUSAL],
@@ -41,6 +48,7 @@ REJECTED_CASES = {
     "other_site": [POST, create_change(102, site="site-02"), REFUSAL],
     "lowered_value": [create_change(90), POST, create_change(102, "0"), REFUSAL],
     "unchanged_value": [create_change(90), POST, CHANGE, REFUSAL],
+    "roster_change_alone": [create_change(90), ROSTER_CHANGE, POST, REFUSAL],
     "other_code": [POST, CHANGE, create_refusal(code="data_drift")],
     "other_detail": [POST, CHANGE, create_refusal(detail="not allowed")],
     "sufficient_value": [POST, CHANGE, create_refusal(detail=DETAIL.replace("=0", "=1"))],
