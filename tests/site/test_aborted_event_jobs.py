@@ -6,6 +6,7 @@ from contextlib import closing, nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
 import uvloop
 
 from stickystats.site.server import workers
@@ -21,7 +22,8 @@ TIMEOUT_S = 30
 
 
 def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
-    dataset = SimpleNamespace(attempts={}, floor=1, is_closed=lambda it: it < dataset.floor)
+    dataset = SimpleNamespace(attempts={}, floor=1, snapshots={})
+    dataset.is_closed = lambda number: number < dataset.floor
     machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     is_delay_over, started_attempts, results = threading.Event(), [], {}
@@ -65,8 +67,11 @@ def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
     assert [number for number, values in results.items() if values == "retry"] == [2, 4]
 
 
-def test_running_job_of_an_aborted_attempt_stops(monkeypatch, tmp_path, caplog):
-    dataset = SimpleNamespace(attempts={}, is_closed=lambda _: False)
+@pytest.mark.parametrize(
+    "changes", [{"attempts": {1: "aborted"}}, {"snapshots": {"s1": Mock(is_retired=True)}}]
+)
+def test_running_job_stops_at_an_abort_or_a_retirement(changes, monkeypatch, tmp_path, caplog):
+    dataset = SimpleNamespace(attempts={}, snapshots={}, is_closed=lambda _: False)
     machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     store, has_started = PatientStore(SCHEMA, PATIENTS, tmp_path).store, threading.Event()
@@ -80,7 +85,7 @@ def test_running_job_of_an_aborted_attempt_stops(monkeypatch, tmp_path, caplog):
                 entry = PrepareAttempt(0, "study", 1, 0, b"", "ana", "", (), snapshot="s1")
                 draw_workers.start_job(Mock(entry=entry, fingerprint=bytes(32)))
                 await asyncio.to_thread(has_started.wait, TIMEOUT_S)
-                dataset.attempts[1] = "aborted"
+                vars(dataset).update(changes)
                 return await result
 
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: has_started.set() or 10 * TIMEOUT_S)

@@ -176,7 +176,6 @@ def test_only_current_and_recently_scanned_stores_stay_in_memory(installed):
     assert [entry.is_loaded() for entry in entries] == [True, False, False, True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a scan frees earlier stores")
 def test_rotation_keeps_at_most_two_stores_beside_the_current_one(installed):
     stores, current_key, path = installed
     stores.update_memory(current_key, is_current=True)
@@ -190,6 +189,11 @@ def test_rotation_keeps_at_most_two_stores_beside_the_current_one(installed):
     stores.update_memory(new_key, is_current=True)
     entries = [stores._get_entry(key.directory_name) for key in (current_key, new_key, *old_keys)]
     assert sum(entry.is_loaded() for entry in entries) <= 3
+    for key in old_keys:  # Before the check of the previous snapshot finds that it was replaced.
+        stores.record_scan(key)
+        with stores.acquire(key) as store:
+            store.load()
+    assert [entry.is_loaded() for entry in entries] == [False, True, True, True]
 
 
 def test_store_is_matched_to_a_snapshot_whose_fingerprint_was_lost(installed):

@@ -182,3 +182,26 @@ def test_base_keeps_a_table_whose_request_is_loading_another(directory, monkeypa
     monkeypatch.setattr(table_cache, "read_parts", load_base_concurrently)
     check_event_counts(store, *TABLES)
     assert len(other_stores) == 1
+
+
+def test_load_that_waits_for_a_long_reader_stops_no_other_request(directory, monkeypatch):
+    monkeypatch.setattr(table_cache, "MIN_EVICTION_TIMEOUT_S", 0.01)
+    store = open_store(directory, cache := TableCache(limit_bytes=1))
+    store.load()
+    with ThreadPoolExecutor(2) as executor:
+        with cache.pin_tables([store._file.tables["points"]], is_delayed=False):
+            future = executor.submit(check_event_counts, store, "spans")
+            wait_until(lambda: cache._condition._waiters or future.done())
+            executor.submit(check_event_counts, store, "points").result(timeout=30)
+            assert not future.done() and not store._file.tables["spans"].is_loaded
+        future.result()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a load does not preempt a reader")
+def test_load_does_not_wait_for_the_reader_of_an_evicted_table(directory):
+    store = open_store(directory, cache := TableCache(limit_bytes=1))
+    store.load()
+    points = store._file.tables["points"]
+    with ThreadPoolExecutor(1) as executor, cache.pin_tables([points], is_delayed=False):
+        future = executor.submit(check_event_counts, store, "spans")
+        future.result(timeout=table_cache.MIN_EVICTION_TIMEOUT_S + 1)

@@ -27,6 +27,7 @@ from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
 
 PROBLEM_CHECK_INTERVAL_S = 1.0
+PROBLEM_END_DELAY_S = 300.0  # One that returns sooner, as many do under load, is logged once.
 FILE_CHECK_INTERVAL_S = 5.0
 EXPIRY_WARNING_DAYS = 30
 SECONDS_PER_DAY = 86_400
@@ -111,15 +112,17 @@ class OperationsServer:
 
     async def log_problems(self) -> None:
         """Log each problem when it appears and when it ends, until cancelled."""
-        previous: set[str] = set()
+        seen_times_s: dict[str, float] = {}
         while True:
             await asyncio.sleep(PROBLEM_CHECK_INTERVAL_S)
-            problems = set(self._list_problems())
-            for problem in problems - previous:
+            problems, now_s = set(self._list_problems()), time.monotonic()
+            for problem in problems - seen_times_s.keys():
                 logger.error("problem detected", extra={"problem": problem})
-            for problem in previous - problems:
-                logger.info("problem ended", extra={"problem": problem})
-            previous = problems
+            seen_times_s |= dict.fromkeys(problems, now_s)
+            for problem, seen_s in list(seen_times_s.items()):
+                if now_s - seen_s >= PROBLEM_END_DELAY_S:
+                    logger.info("problem ended", extra={"problem": problem})
+                    del seen_times_s[problem]
             await delete_abandoned_backup(self._lifecycle.config_path)
 
     def _list_problems(self) -> list[str]:

@@ -9,15 +9,18 @@ import mmap
 import sys
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from weakref import WeakSet
 
 from stickystats.store.manifest import FilePart
 from stickystats.store.scan.delay import sample_delay_s
 from stickystats.store.verified_file import discard_range, read_parts
+
+# A load stops the new readers of the tables that it evicts, and all other loads, for this long.
+MIN_EVICTION_TIMEOUT_S = 2.0
 
 
 @dataclass(eq=False)
@@ -29,7 +32,7 @@ class Segment:
     parts: Sequence[FilePart]
     patient_time_s: float  # The most that one patient adds to its load.
     is_loaded: bool = False
-    reader_count: int = 0
+    readers: set[object] = field(default_factory=set)
     used_at_s: float = 0.0
 
     @property
@@ -38,6 +41,10 @@ class Segment:
 
     def discard_content(self) -> None:
         discard_range(self.content, self.parts[0].start, self.parts[-1].stop)
+
+
+def _list_readers(tables: Sequence[Segment]) -> set[object]:
+    return {reader for table in tables for reader in table.readers}
 
 
 class TableCache:
@@ -72,52 +79,72 @@ class TableCache:
     @contextmanager
     def pin_tables(self, tables: Sequence[Segment], is_delayed: bool) -> Iterator[None]:
         """Keep `tables` in memory until the block ends. Raises DamagedStore."""
-        with ExitStack() as cleanup:
-            with self._condition:
-                if is_loaded := all(table.is_loaded for table in tables):
-                    cleanup.enter_context(self._register_reader(tables))
-            if not is_loaded:
-                with self._load_lock:
-                    cleanup.enter_context(self._register_reader(tables))
-                    self._evict_tables(tables)
-                    self._load_segments(tables, is_delayed)
-            yield
+        timeout_s = MIN_EVICTION_TIMEOUT_S
+        while True:
+            with ExitStack() as cleanup:
+                with self._condition:
+                    if is_loaded := all(table.is_loaded for table in tables):
+                        cleanup.enter_context(self._register_reader(tables))
+                blocking_readers: set[object] = set()
+                if not is_loaded:
+                    with self._load_lock:
+                        cleanup.enter_context(self._register_reader(tables))
+                        if not (blocking_readers := self._evict_tables(tables, timeout_s)):
+                            self._load_segments(tables, is_delayed)
+                if not blocking_readers:
+                    yield
+                    return
+            self._wait_for_memory(tables, blocking_readers)
+            timeout_s *= 2  # So that readers who overlap cannot starve the load.
 
     @contextmanager
     def _register_reader(self, tables: Sequence[Segment]) -> Iterator[None]:
-        self._count_readers(tables, 1)
+        self._update_readers(tables, set.add, reader := object())
         try:
             yield
         finally:
             with self._condition:
-                self._count_readers(tables, -1)
+                self._update_readers(tables, set.remove, reader)
                 # A base that was loaded meanwhile could not evict the tables that had readers.
                 self._evict_idle_tables(tables)
 
     def _select_excess_tables(self, needed: Sequence[Segment], added_bytes: int) -> list[Segment]:
         """Return the least recently used; those with readers only if the others are too few."""
         excess_bytes, selected = self.get_size_bytes() + added_bytes - self._limit_bytes, []
-        for table in sorted(self._segments, key=lambda it: (it.reader_count > 0, it.used_at_s)):
+        for table in sorted(self._segments, key=lambda it: (bool(it.readers), it.used_at_s)):
             is_evictable = table.is_loaded and table.parts[0].table and table not in needed
             if is_evictable and excess_bytes > 0:
                 excess_bytes -= table.size_bytes
                 selected.append(table)
         return selected
 
-    def _evict_tables(self, needed: Sequence[Segment]) -> None:
-        """Wait for the readers of the evicted tables. The caller holds `_load_lock`."""
+    def _select_evicted_tables(self, needed: Sequence[Segment]) -> list[Segment]:
+        missing_bytes = sum(table.size_bytes for table in needed if not table.is_loaded)
+        return self._select_excess_tables(needed, missing_bytes) if missing_bytes else []
+
+    def _evict_tables(self, needed: Sequence[Segment], timeout_s: float) -> set[object]:
+        """Return the readers that still prevent it after `timeout_s`. Needs `_load_lock`."""
         with self._condition:
-            missing_bytes = sum(table.size_bytes for table in needed if not table.is_loaded)
-            for table in (evicted := self._select_excess_tables(needed, missing_bytes)):
+            for table in (evicted := self._select_evicted_tables(needed)):
                 table.is_loaded = False  # So new readers cannot prolong the wait.
-            self._condition.wait_for(lambda: not any(table.reader_count for table in evicted))
+            if not self._condition.wait_for(lambda: not _list_readers(evicted), timeout_s):
+                for table in evicted:
+                    table.is_loaded = True
+                return _list_readers(evicted)
         for table in evicted:
             table.discard_content()
+        return set()
+
+    def _wait_for_memory(self, needed: Sequence[Segment], blocking_readers: set[object]) -> None:
+        """This holds no lock and no table, so other requests continue."""
+        with self._condition:
+            while blocking_readers & _list_readers(self._select_evicted_tables(needed)):
+                self._condition.wait()
 
     def _evict_idle_tables(self, retained: Sequence[Segment] = ()) -> None:
         """Wait for no reader and no load. The caller holds `_condition`, so no reload can start."""
         for table in self._select_excess_tables(retained, 0):
-            if not table.reader_count:
+            if not table.readers:
                 table.is_loaded = False
                 table.discard_content()
 
@@ -145,9 +172,14 @@ class TableCache:
             self._segments.update(segments)
             self._evict_idle_tables()  # A preloaded table, if a base has taken its memory.
 
-    def _count_readers(self, tables: Sequence[Segment], added_count: int) -> None:
+    def _update_readers(
+        self,
+        tables: Sequence[Segment],
+        update: Callable[[set[object], object], None],
+        reader: object,
+    ) -> None:
         with self._condition:
             for table in tables:
-                table.reader_count += added_count
+                update(table.readers, reader)
                 table.used_at_s = time.monotonic()
             self._condition.notify_all()

@@ -1,18 +1,26 @@
 """Runs a site's scans on threads: in lanes by cost, and analysts in turn."""
 
 import asyncio
+import math
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from queue import SimpleQueue
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from stickystats.store.scan.timeslice import request_long_timeslice
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
-_Inbox = SimpleQueue[list[Task] | None]
+
+
+class _Batch(NamedTuple, Generic[Task]):
+    tasks: list[Task]
+    analysts: list[str]  # One per task.
+
+
+_Inbox = SimpleQueue[_Batch[Task] | None]
 
 
 @dataclass(slots=True)
@@ -20,19 +28,35 @@ class Lane(Generic[Task]):
     free_slot_count: int
     max_batch_size: int = 1
     is_heavy: bool = True
+    max_analyst_task_count: float = math.inf  # Of one analyst's tasks that run at once.
+    running_counts: Counter[str] = field(default_factory=Counter)  # By analyst.
     queues: dict[str, deque[Task]] = field(default_factory=dict)  # By analyst, next turn first.
     # A stack: the last thread to finish has warm caches.
     idle_inboxes: list[_Inbox[Task]] = field(default_factory=list)
 
-    def take_batch(self) -> list[Task]:
-        tasks: list[Task] = []
-        while self.queues and len(tasks) < self.max_batch_size:
-            analyst = next(iter(self.queues))
+    def take_batch(self) -> _Batch[Task]:
+        batch: _Batch[Task] = _Batch([], [])
+        while len(batch.tasks) < self.max_batch_size:
+            if (analyst := self._find_next_analyst()) is None:
+                break
             queue = self.queues.pop(analyst)
-            tasks.append(queue.popleft())
+            batch.tasks.append(queue.popleft())
+            batch.analysts.append(analyst)
+            self.running_counts[analyst] += 1
             if queue:
                 self.queues[analyst] = queue
-        return tasks
+        return batch
+
+    def finish_batch(self, batch: _Batch[Task]) -> None:
+        for analyst in batch.analysts:
+            if count := self.running_counts.pop(analyst) - 1:
+                self.running_counts[analyst] = count
+
+    def _find_next_analyst(self) -> str | None:
+        for analyst in self.queues:
+            if self.running_counts.get(analyst, 0) < self.max_analyst_task_count:
+                return analyst
+        return None
 
 
 class Scheduler(Generic[Task, Result]):
@@ -90,17 +114,19 @@ class Scheduler(Generic[Task, Result]):
         self._is_dispatch_scheduled = False
         for lane in self._lanes:
             while lane.queues and lane.free_slot_count and not self._is_closed:
-                tasks = lane.take_batch()
+                if not (batch := lane.take_batch()).tasks:
+                    break
                 try:
                     inbox = (
                         lane.idle_inboxes.pop() if lane.idle_inboxes else self._start_thread(lane)
                     )
                 except (RuntimeError, MemoryError) as error:  # A limit on tasks or on memory.
-                    for task in tasks:
+                    lane.finish_batch(batch)
+                    for task in batch.tasks:
                         self._complete_task(task, error)
                 else:
                     lane.free_slot_count -= 1
-                    inbox.put(tasks)
+                    inbox.put(batch)
 
     def _start_thread(self, lane: Lane[Task]) -> _Inbox[Task]:
         inbox: _Inbox[Task] = SimpleQueue()
@@ -114,27 +140,28 @@ class Scheduler(Generic[Task, Result]):
     def _run_batches(self, inbox: _Inbox[Task], lane: Lane[Task]) -> None:
         if lane.is_heavy:
             request_long_timeslice()
-        while tasks := inbox.get():
+        while batch := inbox.get():
             try:
-                results = self._run_batch(tasks)
+                results = self._run_batch(batch.tasks)
             except Exception as error:
-                results = [error] * len(tasks)
+                results = [error] * len(batch.tasks)
             if not self._is_closed:
-                self._loop.call_soon_threadsafe(self._complete_batch, inbox, lane, tasks, results)
-            del tasks, results
+                self._loop.call_soon_threadsafe(self._complete_batch, inbox, lane, batch, results)
+            del batch, results
 
     def _complete_batch(
         self,
         inbox: _Inbox[Task],
         lane: Lane[Task],
-        tasks: list[Task],
+        batch: _Batch[Task],
         results: Sequence[Result | Exception],
     ) -> None:
         if self._is_closed:
             return
         lane.free_slot_count += 1
+        lane.finish_batch(batch)
         lane.idle_inboxes.append(inbox)
-        for task, result in zip(tasks, results, strict=True):
+        for task, result in zip(batch.tasks, results, strict=True):
             self._complete_task(task, result)
         if lane.queues:
             self._schedule_dispatch()

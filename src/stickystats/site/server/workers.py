@@ -37,6 +37,8 @@ HEAVY_SLOT_COUNT = 4 if CORE_COUNT >= 8 else 1
 # lane, so that it waits only for delays of about its own length.
 EVENT_LANE_BOUNDS_S = (2.0, 16.0)
 EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
+# By lane. A scan is never preempted, so one analyst must not get all of a lane, or all cores.
+ANALYST_EVENT_SLOT_COUNTS = (EVENT_SLOT_COUNT // 4, max(1, EVENT_SLOT_COUNT // 8), 1)
 PLANNING_WORKER_COUNT = 2
 MAX_LIGHT_PLANNING_BYTES = 64 << 10
 # A larger plan takes 5 to 500 MB, or its scan up to 760 MB instead of 140. It needs a slot while it
@@ -110,13 +112,14 @@ class DrawWorkers:
         self._planning_pool = AnalystPool(PLANNING_WORKER_COUNT)
         self._large_plan_slots = asyncio.Semaphore(LARGE_PLAN_SLOT_COUNT)
         self._large_plan_locks = WeakValueDictionary[str, asyncio.Lock]()
+        self._large_plan_waiters: dict[asyncio.Task[object], _Task] = {}
         self._scheduler: Scheduler[_Task, DrawValues] = Scheduler(
             [Lane(LIGHT_SLOT_COUNT, MAX_LIGHT_BATCH_SIZE, is_heavy=False), Lane(HEAVY_SLOT_COUNT)],
             self._run_batch,
             self._complete_task,
         )
         self._event_scheduler: Scheduler[_Task, DrawValues] = Scheduler(
-            [Lane(EVENT_SLOT_COUNT) for _ in range(len(EVENT_LANE_BOUNDS_S) + 1)],
+            [Lane(EVENT_SLOT_COUNT, max_analyst_task_count=it) for it in ANALYST_EVENT_SLOT_COUNTS],
             self._draw_event_values,
             self._complete_event_task,
         )
@@ -154,7 +157,12 @@ class DrawWorkers:
         lock = self._large_plan_locks.setdefault(task.job.entry.analyst, asyncio.Lock())
         if lock.locked() or self._large_plan_slots.locked():
             plan = None
+        self._drop_obsolete_event_tasks()
+        waiter = asyncio.current_task()
+        assert waiter is not None
+        self._large_plan_waiters[waiter] = task
         async with lock, self._large_plan_slots:
+            del self._large_plan_waiters[waiter]
             if plan := plan or await self._create_plan(task):
                 await self._queue_event_task(task, plan).wait()
 
@@ -201,15 +209,23 @@ class DrawWorkers:
 
     def _is_task_obsolete(self, task: _Task) -> bool:
         """An abort leaves its job with the participant. A restored release has attempt 0."""
-        dataset = self._replica.machine.state.datasets.get(task.job.entry.dataset)
-        number = task.job.entry.attempt
-        if number and dataset and (number in dataset.attempts or dataset.is_closed(number)):
-            return True
+        entry = task.job.entry
+        if entry.attempt and (dataset := self._replica.machine.state.datasets.get(entry.dataset)):
+            if entry.attempt in dataset.attempts or dataset.is_closed(entry.attempt):
+                return True
+            snapshot = dataset.snapshots.get(entry.snapshot)
+            if snapshot and snapshot.is_retired and not entry.signed_attempt:
+                return True  # The vote will be no, and the erasure waits for the scan.
         return not self._replica.is_job_needed(task.job)
 
     def _drop_obsolete_event_tasks(self) -> None:
         for task in self._event_scheduler.remove_tasks(self._is_task_obsolete):
             self._complete_task(task, "retry")
+        for waiter, task in list(self._large_plan_waiters.items()):
+            if self._is_task_obsolete(task):
+                del self._large_plan_waiters[waiter]
+                waiter.cancel()
+                self._complete_task(task, "retry")
 
     def _complete_event_task(self, task: _Task, result: DrawValues | Exception) -> None:
         self._complete_task(task, result)

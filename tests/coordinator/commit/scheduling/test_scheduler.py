@@ -157,3 +157,16 @@ def test_abort_does_not_wait_for_the_analysts_heavy_attempts():
     cancelled.withdrawal = CANCELLED_REFUSAL
     queue.scheduler.add(cancelled, queue.now_ms)
     assert queue.start_all() == [cancelled]
+
+
+def test_large_event_definitions_of_one_analyst_limit_no_other():
+    queue, small = Queue(), b'{"kind":"count","events":{}}'
+    large = small + b" " * limits.MAX_ACTIVE_HEAVY_DEFINITION_BYTES
+    first, second = [queue.add("ana", definition=large) for _ in range(2)]
+    assert queue.start_all() == [first]
+    others = [queue.add("ben", definition=small), queue.add("eve", definition=large)]
+    assert queue.start_all() == others
+    third = queue.add("joe", definition=large)
+    assert queue.start_all() == []
+    queue.close(first, *others)
+    assert queue.start_all() == [second, third]

@@ -52,6 +52,19 @@ class _Usage:
     size_bytes: int = 0
     definition_bytes: int = 0
 
+    def add_attempts(self, count: int, size_bytes: int, definition_bytes: int) -> None:
+        self.count += count
+        self.size_bytes += count * size_bytes
+        self.definition_bytes += count * definition_bytes
+
+    def subtract_bytes(self, other: "_Usage") -> "_Usage":
+        definition_bytes = self.definition_bytes - other.definition_bytes
+        return _Usage(self.count, self.size_bytes - other.size_bytes, definition_bytes)
+
+    def get_share(self) -> float:
+        definition_share = self.definition_bytes / MAX_ACTIVE_HEAVY_DEFINITION_BYTES
+        return max(self.size_bytes / MAX_ACTIVE_BYTES, definition_share)
+
 
 class Scheduler:
     def __init__(self) -> None:
@@ -59,6 +72,9 @@ class Scheduler:
         self._queues: OrderedDict[_QueueKey, OrderedDict[int, Request]] = OrderedDict()
         self._active: dict[int, tuple[Lane, int]] = {}  # With the size, by attempt number.
         self._usages: dict[Lane, _Usage] = defaultdict(_Usage)
+        self._event_usages: dict[str, _Usage] = {}  # By analyst.
+        # Attempts with events can be active for hours, so this analyst's bytes limit no other.
+        self._largest_event_analyst = ""
         self._active_counts: Counter[_QueueKey] = Counter()
         self._last_analyst: str | None = None
         self._shared_until_ms = -math.inf
@@ -88,7 +104,7 @@ class Scheduler:
         if len(self._active) >= MAX_ACTIVE_ATTEMPTS:
             return None
         for key in chain(self._find_overdue_queues(now_ms), self._queues):
-            if self._active_counts[key] < self._get_analyst_limit(key[1], now_ms):
+            if self._active_counts[key] < self._get_analyst_limit(*key, now_ms):
                 return next(iter(self._queues[key].values()))
         return None
 
@@ -109,9 +125,11 @@ class Scheduler:
         self._update_usage(request, lane, size_bytes, 1)
         return lane
 
-    def _get_analyst_limit(self, lane: Lane, now_ms: float) -> int:
-        """Return how many attempts one analyst may now have active in `lane`."""
+    def _get_analyst_limit(self, analyst: str, lane: Lane, now_ms: float) -> int:
+        """Return how many attempts `analyst` may now have active in `lane`."""
         usage = self._usages[lane]
+        if lane == "events" and self._largest_event_analyst not in ("", analyst):
+            usage = usage.subtract_bytes(self._event_usages[self._largest_event_analyst])
         if usage.size_bytes >= MAX_ACTIVE_BYTES:
             return 0
         if lane == "light":
@@ -139,8 +157,14 @@ class Scheduler:
             del self._queues[key]
 
     def _update_usage(self, request: Request, lane: Lane, size_bytes: int, count: int) -> None:
-        usage = self._usages[lane]
-        usage.count += count
-        usage.size_bytes += count * size_bytes
-        usage.definition_bytes += count * request.size_bytes
+        self._usages[lane].add_attempts(count, size_bytes, request.size_bytes)
         self._active_counts[request.analyst, lane] += count
+        if lane == "events":
+            usages = self._event_usages
+            usage = usages.setdefault(request.analyst, _Usage())
+            usage.add_attempts(count, size_bytes, request.size_bytes)
+            if not usage.count:
+                del usages[request.analyst]
+            self._largest_event_analyst = max(
+                usages, key=lambda name: usages[name].get_share(), default=""
+            )

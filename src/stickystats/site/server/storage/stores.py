@@ -43,7 +43,7 @@ from stickystats.store.vocabulary.directory import VocabularyDirectory
 SCRUB_INTERVAL_S = 24 * 3600
 # An earlier snapshot stays in memory for this long after a scan, since loading it takes a hash.
 IDLE_TIMEOUT_S = 60.0
-MAX_IDLE_STORES = 1  # Of earlier snapshots, which stay in memory while a scan loads another.
+MAX_IDLE_STORES = 1  # Of earlier snapshots, which stay in memory while another store loads.
 WRITE_PAUSE_RATIO = 2  # A copy keeps the disk busy for at most a third of the time.
 MAX_WRITE_PAUSE_S = 0.05
 
@@ -58,7 +58,7 @@ class UnverifiedStore(StoreUnavailable):
     """This replica's copy is kept, but is neither scanned nor copied: see `unverified_stores`."""
 
 
-@dataclass
+@dataclass(eq=False)
 class _Entry:
     """The volatile state of one store directory. Guarded by `condition`."""
 
@@ -68,7 +68,6 @@ class _Entry:
     closer_count: int = 0  # New readers wait for these threads, so that they cannot starve.
     scrubbed_at_s: float = 0.0
     scanned_at_s: float = -math.inf
-    is_current: bool = False
     migration_size_bytes: int = 0  # Of the latest MigrationPending.
     # The latest migration found damage. No checksum covers the format number, so `verify` may not.
     is_migration_input_damaged: bool = False
@@ -102,6 +101,7 @@ class StoreDirectory:
         self._stores_directory = data_directory / "stores"
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
+        self._current_entries: dict[str, _Entry] = {}  # By dataset.
         self._write_lock = threading.Lock()
 
     def check_formats(self) -> None:
@@ -172,10 +172,17 @@ class StoreDirectory:
         """Call this before a scan. It bounds the number of stores in memory."""
         entry = self._get_entry(key.directory_name)
         entry.scanned_at_s = time.monotonic()
-        if not entry.is_loaded():
-            others = [
-                it for it in list(self._entries.values()) if it.is_loaded() and not it.is_current
-            ]
+        self._release_excess_stores(entry)
+
+    def _load_store(self, key: StoreKey) -> None:
+        self._release_excess_stores(self._get_entry(key.directory_name))
+        with self.acquire(key) as store:
+            store.load()
+
+    def _release_excess_stores(self, needed: _Entry) -> None:
+        if not needed.is_loaded():
+            entries, current = list(self._entries.values()), list(self._current_entries.values())
+            others = [it for it in entries if it.is_loaded() and it not in current]
             for other in sorted(others, key=lambda it: it.scanned_at_s)[:-MAX_IDLE_STORES]:
                 other.release_memory()
 
@@ -282,8 +289,8 @@ class StoreDirectory:
             self._sync_directories()
             self.verify(key)  # Opens the store, so that its first scan does not hash it.
             if manifest.schema.tables:  # Before the rotation, as far as both stores fit.
-                with suppress(MigrationPending), self.acquire(key) as store:
-                    store.load()
+                with suppress(MigrationPending):
+                    self._load_store(key)
         except DamagedStore as error:
             raise StoreUnavailable(f"the copy failed verification: {error}") from error
         finally:
@@ -335,12 +342,13 @@ class StoreDirectory:
     def update_memory(self, key: StoreKey, is_current: bool) -> None:
         """Load a current store, so that a new leader's first scan is fast, and free an idle one."""
         entry = self._get_entry(key.directory_name)
-        if entry.is_current and not is_current:
-            entry.scanned_at_s = -math.inf  # Only a pinned request keeps it after a rotation.
-        entry.is_current = is_current
+        previous = self._current_entries.get(key.dataset)
+        if previous is not None and is_current != (previous is entry):
+            previous.scanned_at_s = -math.inf  # Only a pinned request keeps it after a rotation.
+            self._current_entries.pop(key.dataset, None)
         if is_current:
-            with self.acquire(key) as store:
-                store.load()
+            self._current_entries[key.dataset] = entry
+            self._load_store(key)
         elif time.monotonic() - entry.scanned_at_s >= IDLE_TIMEOUT_S:
             entry.release_memory()
 
