@@ -1,5 +1,7 @@
 """A replica whose limit holds one event table answers across a rotation, on real processes."""
 
+from datetime import date, timedelta
+
 from msgspec.structs import replace
 
 from stickystats.runtime.config import load_node_config, write_config
@@ -12,7 +14,8 @@ PATIENT_COUNT = 20
 def create_texts(event_count):
     """With 20,000 events each, the table has more than 1 MiB."""
     ids = range(PATIENT_COUNT)
-    lines = [f"{index},2020-01-15,A1,{index}\n" * event_count for index in ids]
+    events = [f"{date(2000, 1, 1) + timedelta(it // 2)},A{it % 2}" for it in range(event_count)]
+    lines = [f"{index},{event},{index}\n" for index in ids for event in events]
     return {
         "patients": "id,age\n" + "".join(f"{index},40\n" for index in ids),
         "labs": "id,start,code,value\n" + "".join(lines),
