@@ -44,6 +44,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [scheduling.md](scheduling.md) | Idle CPUs under overload, wake-up preemption, pinning, longer batches, and pausing heavy scans |
 | [separate-machines.md](separate-machines.md) | Version 0.7.0 on separate machines: the questions, the sizes and the bottlenecks |
 | [signatures.md](signatures.md) | Verifying a release's signatures |
+| [model-exemptions.md](model-exemptions.md) | Three exemptions of the simulator's model |
 | [signing-key.md](signing-key.md) | The secret of the coordinator's signing key |
 | [site-balancing.md](site-balancing.md) | Which replica scans a prepare, and the order of calls under overload |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |

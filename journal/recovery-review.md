@@ -73,7 +73,7 @@ Between 2c39de2c and 917087fb, no timeout was raised and no range of seeds was r
 | A dropped site's charge need not be paid if both it and the coordinator lost it. | Follows from the design |
 | A published attempt binds its payer only at the sites in its document. | Follows from the design |
 | A refused account of lost time, and a stale commit that a site refused, do not count. | Corrections |
-| An abandoned pooled attempt may pay for a draw that another attempt published. | Open: the model accepts it even if the abandonment came first |
+| An abandoned pooled attempt may pay for a draw that another attempt published. | [Removed](model-exemptions.md) |
 | `lost_attempt_stays_reserved` has another preset and target. It and one more planted bug expect another violation. | Follows the new code |
 | The test of a repair while a pending release has reserved the draw was deleted. | A closed dataset now admits no such release |
 

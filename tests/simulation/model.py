@@ -530,9 +530,34 @@ class Model:
             item.published_sites.update(attempt.snapshots)
         for name in attempt.snapshots:
             site, draws = self.sites[name], attempt.get_draws(name)
-            site.charging_attempts |= dict.fromkeys(draws - site.recorded_draws, attempt)
+            for draw in draws - site.recorded_draws:
+                site.charging_attempts[draw] = attempt
+                site.published_payers[draw] = self._select_payer(name, draw, attempt)
             self.check_charges(name, draws)
             self._counters["draw restricted"] += any(x not in call.definitions for _, x in draws)
+
+    def _select_payer(self, name, draw, published):
+        """The first decided attempt pays. If it has ended, `published` or a new first one does."""
+        chain, attempts = self._list_chain(published), self.sites[name].decided_attempts[draw]
+        earlier_numbers = set().union(*(item.earlier_numbers for item in chain))
+        attempts = [item for item in attempts if item.call.attempt in self.decided_numbers]
+        for index, attempt in enumerate(attempts):
+            if attempt is published or attempt.call.attempt in published.call.supersedes:
+                return attempt.call.analyst
+            is_first = attempt.earlier_numbers.isdisjoint(
+                item.call.attempt for item in attempts[:index]
+            )
+            is_named = is_first and attempt.call.attempt in earlier_numbers
+            if is_named and not self._has_ended(name, attempt):
+                return attempt.call.analyst
+        return published.call.analyst
+
+    def _has_ended(self, name, attempt):
+        """Return whether neither `attempt` nor a successor is open at the site `name`."""
+        number = attempt.call.attempt
+        successors = [key for key, item in self.attempts.items() if number in item.call.supersedes]
+        is_closed = not self.closed_numbers.isdisjoint([number, *successors])
+        return is_closed or name in self._get_dropped_sites(attempt.roster)
 
     def check_charges(self, name, draws):
         site = self.sites[name]

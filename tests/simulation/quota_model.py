@@ -5,14 +5,19 @@ from decimal import Decimal
 NO_PAYER = ""
 
 
-def list_possible_payers(name, site, draw):
-    """An attempt that ended without the values of `name` may have paid, or else the next one."""
+def list_possible_payers(model, name, draw):
+    """An attempt that ended without the values of `name` may have paid, or else the next one.
+
+    Without a rollback of the coordinator, a draw that a publication charged has exactly one payer.
+    """
+    site = model.sites[name]
+    if draw in site.published_payers and not model.rollback_count:
+        return {site.published_payers[draw]}
     payers, attempts = set(), site.decided_attempts[draw]
-    is_published = any(name in attempt.published_sites for attempt in attempts)
     for attempt in attempts:
         is_final = draw not in site.unrecoverable_draws
         is_final &= (name, draw) not in attempt.overtaken_draws
-        if is_published or not attempt.is_quota_exempt:
+        if not attempt.is_quota_exempt:
             payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:
             payers.add(NO_PAYER)
@@ -30,7 +35,7 @@ def get_quota_bounds(model, analyst):
     """Return the least and the most that `analyst` can have been charged, at the costliest site."""
     lower = upper = Decimal()
     for name, site in model.sites.items():
-        payers = {draw: list_possible_payers(name, site, draw) for draw in site.recorded_draws}
+        payers = {draw: list_possible_payers(model, name, draw) for draw in site.recorded_draws}
         lower = max(lower, site.get_cost(draw for draw in payers if payers[draw] == {analyst}))
         upper = max(upper, site.get_cost(draw for draw in payers if analyst in payers[draw]))
     return lower, upper

@@ -1,5 +1,6 @@
 """The model names exactly one payer when a rollback has lost the first decision on a draw."""
 
+import dataclasses
 from collections import Counter
 from decimal import Decimal
 
@@ -96,3 +97,21 @@ def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(mi
     model.attempts[0].published_sites.add(SITE)  # By a successor.
     model.check_charges(SITE, model.attempts[0].get_draws(SITE))
     assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
+
+
+@pytest.mark.parametrize("has_first_ended", [False, True])
+def test_published_draw_has_exactly_one_payer(has_first_ended, monkeypatch):
+    """Ben's attempt is decided first, cho's second, and that of dee third, which is published."""
+    model = create_model(Scheduler())
+    call = replace(create_prepare(2, [QUERY]), analyst="dee")
+    model.attempts[2] = dataclasses.replace(model.attempts[1], call=call, earlier_numbers=set())
+    for number in range(3):
+        model.check_decision(number)
+    if has_first_ended:
+        model.closed_numbers.add(0)
+    monkeypatch.setattr(model, "_check_document", lambda *_: None)
+    monkeypatch.setattr("tests.simulation.model.expand_document", lambda document: document)
+    model._record_release(model.attempts[2], b'{"snapshot": ""}')
+    for analyst in ("ben", "cho", "dee"):
+        expected = QUERY.epsilon * (analyst == ("dee" if has_first_ended else "ben"))
+        assert get_quota_bounds(model, analyst) == (expected, expected)

@@ -1,0 +1,43 @@
+# Three exemptions of the simulator's model
+
+The model gained these after failing seeds. Each is now removed, or documented with an argument that no second reader has confirmed yet.
+
+## Who pays when the first decided attempt ends (seed 3010426)
+
+The model accepted up to three payers of a shared draw: the ended attempt's, the next decided one's and the published one's. It now computes
+exactly one, from the order of the log, for each draw that a publication charges in a run without a coordinator's rollback:
+
+1. the first decided attempt that was open when the published one was decided, and still is;
+2. otherwise the published one.
+
+`docs/accounts.md` states that rule. Making the next decided attempt pay instead is not possible after the fact: each commit's signed decision
+is already at the sites, and names only the first attempt. A repair could then derive another payer than the log had. Every such attempt has reserved the
+draw, so no quota is exceeded.
+
+## An abandoned attempt as a payer
+
+Removed. The model accepted an abandoned attempt's analyst whenever any other attempt published the draw. By the rule above, that analyst
+pays only if the publication came first. The product needed no change.
+
+The check is still a range for a draw that only a settlement or a refusal charged, and after a coordinator's rollback. There the payer depends on which
+commits and entries survive, and `docs/guarantees.md` counts any of them.
+
+## A late report of drift (seed 3017598)
+
+Kept, and now stated in `docs/drift.md`. A slow machine sees a changed file, the steward restores it, a request arrives, and that machine's report is
+logged before the vote. The request gets `data_drift` at no cost.
+
+The site cannot tell this from a history in which that machine has its own copy, which is still changed: the messages are equal until its next
+check ends. Ignoring the report would release on drifted data there. Waiting for the next check would stop refusals, and so block every request, while the machine hangs, which is
+why it was skipped. The model allows the refusal only if the source has changed since the site's last yes vote.
+
+## Saved releases can be requested again
+
+Two seeded properties cover that, each through the original body and that of `/request`:
+
+| Test in `tests/coordinator/api/` | Requests | Histories |
+|---|---|---|
+| `test_repeats.py` | Tables of 2 or 3 `cases` axes, in any order | Extensions, rotations, drops and returns |
+| `test_margin_histories.py` | 1 to 3 counts with margins or costs | Rotations, drops and returns |
+
+The second is new, and [found two faults](bugs/bug-key-conflicts-with-mixed-margins.md). Neither generates means, events or pooled output.
