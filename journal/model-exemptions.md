@@ -14,6 +14,9 @@ exactly one, from the order of the log, for each draw that a publication charges
 is already at the sites, and names only the first attempt. A repair could then derive another payer than the log had. Every such attempt has reserved the
 draw, so no quota is exceeded.
 
+The first exact model failed 1 of 1,410 seeds (8344095 of `two_sites_pooled_drops`), by its own error: it took a superseded attempt's late entry, which the log
+ignores, for the end of that attempt's successor.
+
 ## An abandoned attempt as a payer
 
 Removed. The model accepted an abandoned attempt's analyst whenever any other attempt published the draw. By the rule above, that analyst

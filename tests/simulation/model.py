@@ -96,6 +96,7 @@ class Model:
         self._scheduler, self._counters = scheduler, counters
         self.active_rosters = []  # In order, as of the last entry of the coordinator's log.
         self.closed_numbers = set()
+        self.late_numbers = set()  # In `closed_numbers` by an entry that followed their drop.
         self.decided_numbers = set()
         self.withdrawn_numbers = set()  # A drop or an epoch aborts them.
         self.interrupted_ids = set()  # Of the requests that were open when an epoch started.
@@ -486,6 +487,8 @@ class Model:
         """Return the attempt, or `None` if the log has already closed or superseded it."""
         attempt, was_closed = self.attempts.get(number), number in self.closed_numbers
         self.closed_numbers.add(number)
+        if not was_closed and self._get_dropped_sites(attempt.roster):
+            self.late_numbers.add(number)
         return None if was_closed or self._get_dropped_sites(attempt.roster) else attempt
 
     def check_publish(self, number, stored_document):
@@ -556,7 +559,9 @@ class Model:
         """Return whether neither `attempt` nor a successor is open at the site `name`."""
         number = attempt.call.attempt
         successors = [key for key, item in self.attempts.items() if number in item.call.supersedes]
-        is_closed = not self.closed_numbers.isdisjoint([number, *successors])
+        is_closed = bool(
+            self.closed_numbers.intersection([number, *successors]) - self.late_numbers
+        )
         return is_closed or name in self._get_dropped_sites(attempt.roster)
 
     def check_charges(self, name, draws):
