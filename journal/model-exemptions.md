@@ -5,24 +5,26 @@ The model gained these after failing seeds. Each is now removed, or documented w
 ## Who pays when the first decided attempt ends (seed 3010426)
 
 The model accepted up to three payers of a shared draw: the ended attempt's, the next decided one's and the published one's. It now computes
-exactly one, from the order of the log, for each draw that a publication charges in a run without a coordinator's rollback:
+the payer from the order of the log, for each draw that a `Publish` entry charges in a run without a coordinator's rollback:
 
 1. the first decided attempt that was open when the published one was decided, and still is;
-2. otherwise the published one.
+2. otherwise the published one. If the ended attempt's analyst has another open, decided attempt with that statistic, that analyst may pay
+   instead, since a decision names an analyst (seed 1 of `conflicts`). Only then does the model accept two payers.
 
 `docs/accounts.md` states that rule. Making the next decided attempt pay instead is not possible after the fact: each commit's signed decision
 is already at the sites, and names only the first attempt. A repair could then derive another payer than the log had. Every such attempt has reserved the
 draw, so no quota is exceeded.
 
 The first exact model failed 1 of 1,410 seeds (8344095 of `two_sites_pooled_drops`), by its own error: it took a superseded attempt's late entry, which the log
-ignores, for the end of that attempt's successor.
+ignores, for the end of that attempt's successor. It also failed seed 70 of `conflicts`, since it ordered attempts by a cheating coordinator's commits instead of by their
+decisions. The first guess, a repair of such a commit, was wrong.
 
 ## An abandoned attempt as a payer
 
 Removed. The model accepted an abandoned attempt's analyst whenever any other attempt published the draw. By the rule above, that analyst
 pays only if the publication came first. The product needed no change.
 
-The check is still a range for a draw that only a settlement or a refusal charged, and after a coordinator's rollback. There the payer depends on which
+The check is still a range for a draw that only a settlement, a refusal or a repair charged, and after a coordinator's rollback. There the payer depends on which
 commits and entries survive, and `docs/guarantees.md` counts any of them.
 
 ## A late report of drift (seed 3017598)

@@ -50,6 +50,7 @@ class AttemptModel:
     in_doubt_sites: set = field(default_factory=set)
     is_decided: bool = False  # Its votes were logged, even if a rollback has lost that entry.
     published_sites: set = field(default_factory=set)  # Of its document or its successor's.
+    decision_index: float = inf  # The order in which the log has recorded its votes.
     earlier_numbers: set = field(default_factory=set)  # Decided and open at its decision.
     may_cost_no_quota: bool = False
     is_quota_exempt: bool = False  # The operator abandoned it.
@@ -239,6 +240,7 @@ class Model:
         attempt = self.attempts[number]
         require(attempt.is_unanimous(), f"P6: attempt {number} was decided without every yes")
         attempt.is_decided = True
+        attempt.decision_index = min(attempt.decision_index, len(self.decided_numbers))
         if number not in self.decided_numbers:
             self._reorder_lost_decision(attempt)
             attempt.earlier_numbers |= self.decided_numbers - self.closed_numbers
@@ -495,7 +497,14 @@ class Model:
         if number not in self.withdrawn_numbers and (attempt := self._close_attempt(number)):
             for site in attempt.snapshots:
                 require(attempt.outcomes.get(site) is not None, f"P1: published without {site}")
+            self.record_published_payers(attempt)
             self._record_release(attempt, stored_document)
+
+    def record_published_payers(self, attempt):
+        for name in attempt.snapshots:
+            site = self.sites[name]
+            for draw in attempt.get_draws(name) - site.recorded_draws:
+                site.published_payers[draw] = self._list_payers(name, draw, attempt)
 
     def check_recovery(self, release_id, stored_document):
         attempts = [item for item in self.attempts.values() if item.call.release_id == release_id]
@@ -533,27 +542,37 @@ class Model:
             item.published_sites.update(attempt.snapshots)
         for name in attempt.snapshots:
             site, draws = self.sites[name], attempt.get_draws(name)
-            for draw in draws - site.recorded_draws:
-                site.charging_attempts[draw] = attempt
-                site.published_payers[draw] = self._select_payer(name, draw, attempt)
+            site.charging_attempts |= dict.fromkeys(draws - site.recorded_draws, attempt)
             self.check_charges(name, draws)
             self._counters["draw restricted"] += any(x not in call.definitions for _, x in draws)
 
-    def _select_payer(self, name, draw, published):
-        """The first decided attempt pays. If it has ended, `published` or a new first one does."""
-        chain, attempts = self._list_chain(published), self.sites[name].decided_attempts[draw]
+    def _list_payers(self, name, draw, published):
+        """The first decided attempt pays, or `published` if that one has ended."""
+        chain, first_attempts = self._list_chain(published), {}
         earlier_numbers = set().union(*(item.earlier_numbers for item in chain))
-        attempts = [item for item in attempts if item.call.attempt in self.decided_numbers]
-        for index, attempt in enumerate(attempts):
-            if attempt is published or attempt.call.attempt in published.call.supersedes:
-                return attempt.call.analyst
-            is_first = attempt.earlier_numbers.isdisjoint(
-                item.call.attempt for item in attempts[:index]
-            )
-            is_named = is_first and attempt.call.attempt in earlier_numbers
-            if is_named and not self._has_ended(name, attempt):
-                return attempt.call.analyst
-        return published.call.analyst
+        attempts = self.sites[name].decided_attempts[draw]
+        for attempt in sorted(attempts, key=lambda item: item.decision_index):
+            if any(attempt is item for item in chain):
+                break
+            if not attempt.call.supersedes and attempt.earlier_numbers.isdisjoint(first_attempts):
+                first_attempts[attempt.call.attempt] = attempt
+        payers = {published.call.analyst}
+        for first in (first_attempts[key] for key in first_attempts if key in earlier_numbers):
+            if not self._has_ended(name, first):
+                return {first.call.analyst}
+            if self._has_open_decision(first.call.analyst, draw[1]):
+                payers.add(first.call.analyst)  # The decision names an analyst, not an attempt.
+        return payers
+
+    def _has_open_decision(self, analyst, definition):
+        attempts = filter(None, map(self.attempts.get, self.decided_numbers - self.closed_numbers))
+        return any(
+            definition == other
+            for attempt in attempts
+            for name in attempt.snapshots
+            if attempt.call.analyst == analyst and not self._has_ended(name, attempt)
+            for _, other in attempt.get_draws(name)
+        )
 
     def _has_ended(self, name, attempt):
         """Return whether neither `attempt` nor a successor is open at the site `name`."""

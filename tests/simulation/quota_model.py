@@ -8,11 +8,11 @@ NO_PAYER = ""
 def list_possible_payers(model, name, draw):
     """An attempt that ended without the values of `name` may have paid, or else the next one.
 
-    Without a rollback of the coordinator, a draw that a publication charged has exactly one payer.
+    Without a rollback of the coordinator, the log's order gives the payers at a `Publish`.
     """
     site = model.sites[name]
     if draw in site.published_payers and not model.rollback_count:
-        return {site.published_payers[draw]}
+        return site.published_payers[draw]
     payers, attempts = set(), site.decided_attempts[draw]
     for attempt in attempts:
         is_final = draw not in site.unrecoverable_draws

@@ -74,7 +74,7 @@ class SiteModel:
         self.recorded_draws = set()  # The coordinator's log charged them.
         self.decided_attempts = defaultdict(list)  # By draw, in order, until it is recorded.
         self.charging_attempts = {}  # By draw: the attempt whose publication recorded it.
-        self.published_payers = {}  # By draw that a publication charged: the analyst who pays.
+        self.published_payers = {}  # By draw that a `Publish` charged: who can have paid.
         self.unrecoverable_draws = set()  # The site and the coordinator both lost their charge.
         self.has_double_rollback = False  # The coordinator was rolled back too.
         # Charged after a rollback and a drop, because no site could show that they stay sealed.

@@ -100,7 +100,7 @@ def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(mi
 
 
 @pytest.mark.parametrize("has_first_ended", [False, True])
-def test_published_draw_has_exactly_one_payer(has_first_ended, monkeypatch):
+def test_published_draw_has_exactly_one_payer(has_first_ended):
     """Ben's attempt is decided first, cho's second, and that of dee third, which is published."""
     model = create_model(Scheduler())
     call = replace(create_prepare(2, [QUERY]), analyst="dee")
@@ -109,9 +109,8 @@ def test_published_draw_has_exactly_one_payer(has_first_ended, monkeypatch):
         model.check_decision(number)
     if has_first_ended:
         model.closed_numbers.add(0)
-    monkeypatch.setattr(model, "_check_document", lambda *_: None)
-    monkeypatch.setattr("tests.simulation.model.expand_document", lambda document: document)
-    model._record_release(model.attempts[2], b'{"snapshot": ""}')
+    model.record_published_payers(model.attempts[2])
+    model.check_charges(SITE, model.attempts[2].get_draws(SITE))
     for analyst in ("ben", "cho", "dee"):
         expected = QUERY.epsilon * (analyst == ("dee" if has_first_ended else "ben"))
         assert get_quota_bounds(model, analyst) == (expected, expected)
