@@ -12,7 +12,10 @@ acknowledging an entry, or the leader would step down while C catches up. The st
 That rule was first rejected, because a witness trusted any disk with a later term and log, so also one from an abandoned restore. The witness now records
 the [lineage](bug-lost-history-has-equal-terms.md) of a committed entry, and refuses such a disk.
 
-**Left.** If B and C both reboot, A observes what it would if both had disks of an abandoned restore, so it keeps its entries and the group halts. A rule could
+The simulator showed the halt in 22 of about 55,000 seeds, which all pass with this fix alone. My first version sent the leader's support only once the group
+had applied protocol version 8, so a group that had not still halted (seed 920223 of `two_sites`). It now goes to every peer that supports that version.
+
+**Left.** A replica of 0.7.0 neither sends nor reads that support. If B and C both reboot, A observes what it would if both had disks of an abandoned restore, so it keeps its entries and the group halts. A rule could
 ask whether the other history has a boot of A after the fork. That misses an abandoned override, so it would lose confirmed changes.
 
 **Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_*`, of which the case of two reboots is an expected failure, and

@@ -1,5 +1,7 @@
 """A disk from before a rollback returns to a group that has moved on."""
 
+from dataclasses import replace
+
 import pytest
 
 from stickystats.consensus import machine
@@ -381,9 +383,9 @@ def test_rebooted_replica_keeps_its_term_for_a_leader_that_an_override_has_bypas
     assert cluster.nodes["c"].replica.application.get_commands()[-1] == b"new"
 
 
-def override_without_replica_a():
+def override_without_replica_a(**settings):
     """Return a group that has committed after an override, while "a" is down with its witness."""
-    cluster = start_group()
+    cluster = start_group(**settings)
     commit_commands(cluster, b"kept", 10)
     early_disks = copy_disks(cluster)
     commit_commands(cluster, b"lost", 5)
@@ -399,8 +401,9 @@ def override_without_replica_a():
     return cluster
 
 
-def test_restarted_replica_discards_its_entries_once_an_override_has_committed():
-    cluster = override_without_replica_a()
+@pytest.mark.parametrize("version", [7, 8])
+def test_restarted_replica_discards_its_entries_once_an_override_has_committed(version):
+    cluster = override_without_replica_a(max_protocol_version=version)
     node = cluster.nodes["a"]
     cluster.start("a")
     assert node.replica.is_trusted
@@ -446,6 +449,17 @@ def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
 )
 def test_replica_that_missed_an_override_rejoins_after_a_reboot(rebooted_names):
     cluster = start_replica_a_after_override_and_reboot(rebooted_names)
+    assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
+
+
+def test_replica_that_missed_an_override_rejoins_a_group_that_has_not_raised_its_version():
+    cluster = override_without_replica_a(max_protocol_version=7)
+    cluster.settings = replace(cluster.settings, max_protocol_version=8)
+    cluster.restart("b")
+    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
+    for name in "ca":
+        cluster.start(name)
+    cluster.run_for(30_000)
     assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
 
 

@@ -169,7 +169,7 @@ class HistoryGuard:
         return True
 
     def record_commit_proof(self, term: int) -> None:
-        """The leader of `term`, whose protocol version is 7, has answered a read."""
+        """The leader of `term`, which supports only protocol version 7, has answered a read."""
         self._confirmed_term = term
 
     def is_rejected(self, name: str) -> bool:

@@ -296,7 +296,7 @@ class Leader:
             self._round_number,
             index == raft.log.base_index,
         )
-        if raft.get_protocol_version() < LINEAGE_PROTOCOL_VERSION:
+        if raft.get_peer_version(name) < LINEAGE_PROTOCOL_VERSION:
             message = Append(*fields)
         else:
             boot_id = raft.log.lineage.get_boot_id(index)

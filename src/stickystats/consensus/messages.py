@@ -84,7 +84,7 @@ class Append(BaseMessage, tag=5):
 
 
 class LineageAppend(Append, tag=300):
-    """Replaces `Append` from protocol version 8 on."""
+    """Replaces `Append` between two replicas that support protocol version 8."""
 
     previous_boot_id: int  # see `lineage`
     support_level: int  # see `Leader.get_support_level`

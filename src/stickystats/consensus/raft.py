@@ -74,7 +74,7 @@ class Raft:
         self.disconnected_names: set[str] = set()
         self.slow_names: set[str] = set()  # set by `Selection`
         self.create_cold_start_command: Callable[[], bytes | None] = lambda: None
-        self.get_protocol_version: Callable[[], int] = lambda: BASE_PROTOCOL_VERSION
+        self.get_peer_version: Callable[[str], int] = lambda _: BASE_PROTOCOL_VERSION
         self.ranks = {name: compute_rank(name) for name in (self.name, *peer_names)}
 
         self.log = recovery.log

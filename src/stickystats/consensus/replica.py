@@ -111,8 +111,8 @@ class Replica(Generic[A]):
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
         self.machine = Machine(self.application, self._overlay, settings.max_protocol_version)
-        self.raft.get_protocol_version = lambda: self.machine.protocol_version
         self.versions = VersionNegotiation(self.raft, self.machine)
+        self.raft.get_peer_version = self.versions.get_peer_version
         self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
             self.application.restore(None)
