@@ -268,3 +268,8 @@ def test_66_costly_criteria_are_within_the_work_limit(level_count):
 
 def test_schema_document_is_valid_toml():
     assert parse_schema(tomli_w.dumps(build_omop_document())) == SCHEMA
+
+
+def test_webapi_response_is_refused_with_the_field_to_use():
+    with pytest.raises(InvalidRequest, match="WebAPI response; use only its field `expression`"):
+        import_cohort({"id": 1, "name": "New users", "expression": "{}"})

@@ -41,6 +41,30 @@ def test_source_concept_is_replaced_with_its_standard_one(page, network):
     assert female_count == pytest.approx(expected_count, abs=NOISE_BOUND)
 
 
+def test_source_concept_with_two_targets_is_not_added(page, network):
+    open_builder(page, network)
+    add_concept(page, "E13", "Diabetes of both types")
+    expect(page.get_by_text("Not added: records store Diabetes of both types as")).to_be_visible()
+    expect(page.get_by_label("Selected concepts")).to_have_count(0)
+
+
+def test_classification_concept_keeps_its_descendants(page, network):
+    open_builder(page, network, margin=1)
+    add_concept(page, "Glucose disorders", "Glucose disorders")
+    check_count(page, count_diagnoses(network, "true"))
+
+
+def test_analysis_names_the_missing_sites(page, network):
+    cell = {"estimate": 5, "low": 1, "high": 9, "unit": "count", "places": 0}
+    table = {"title": "Count", "columns": {"Patients": [cell]}, "notes": []}
+    body = {"tables": [table | {"missing_sites": ["a", "b"]}]}
+    page.context.route("**/cohort-tables", lambda route: route.fulfill(json=body))
+    open_builder(page, network, margin=7)
+    add_concept(page, "metformin", "metformin")
+    run_analysis(page, "Count")
+    expect(page.get_by_text("Missing sites: a, b")).to_be_visible()
+
+
 def test_atlas_file_gets_attrition_and_an_outcome(page, network, tmp_path):
     drug_count = build_count({"DrugExposure": {"CodesetId": 1}}, 1, 200)
     definition = build_definition(

@@ -128,3 +128,26 @@ def test_unknown_code_set_suggests_inline_codes(page, network):
     sign_in(page, network.url, network.token)
     page.get_by_label("Where").fill("exists(labs[glucose])")
     expect(page.get_by_label("Where")).to_have_accessible_description(re.compile(r"has_code\(x"))
+
+
+def test_generated_name_has_one_meaning_in_a_release(page, network):
+    define = {"tested": "exists(labs)", "retested": "count(labs) > 1"}
+    statistics = [
+        {"kind": "histogram", "by": [{"column": name} for name in names], "rho": "0.002"}
+        for names in (["tested"], ["retested"], ["retested", "tested"])
+    ]
+    body = {"dataset": "clinical", "define": define, "statistics": statistics}
+    release = Release(network.call_api("POST", "/v1/releases?wait=60", body).body)
+    assert [result.axis_names for result in release.statistics[:2]] == [
+        ["condition1"],
+        ["condition2"],
+    ]
+    sign_in(page, f"{network.url}/#/releases/{release.id}", network.token)
+    for index, result in enumerate(release.statistics):
+        card = page.locator(".card.result").nth(index)
+        card.scroll_into_view_if_needed()
+        expect(card.locator("h2")).to_contain_text(f"by {', '.join(result.axis_names)} (")
+        expect(card.locator(".legend")).to_have_text("\n".join(result.legend))
+        expect(card.locator(".cells thead")).to_contain_text(result.axis_names[0])
+    forecasts = network.call_api("POST", "/v1/estimates", body).json()["statistics"]
+    assert "by condition2" in forecasts[1]["description"]

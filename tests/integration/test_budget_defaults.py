@@ -116,6 +116,14 @@ def test_estimate_names_the_most_precise_saved_answer(network):
     assert estimate_count(190).more_precise is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index is by whole request")
+def test_estimate_names_an_answer_among_several_statistics(network):
+    with network.create_client() as client:
+        statistics = [Count(where=f"age = {age}", margin=150) for age in (31, 32)]
+        client.release("patients", statistics)
+        assert client.estimate("patients", [Count(where="age = 31", margin=190)]).more_precise
+
+
 def test_precise_answer_covers_every_statistic_and_the_output(network):
     for site in network.sites:
         options = ("--dataset", "patients", "--pooled-max-colluding", 0)

@@ -44,6 +44,11 @@ def test_result_has_names_and_the_counts_of_expanded_sets(tmp_path):
         shown = run_command("show", release.id, "--config", network.directory / "client.toml")
         code_sets = {"typo": {"codes": ["M01AX99"], "allow_unknown": True}}
         count = client.count("clinical", where="exists(drugs[typo])", rho="1", code_sets=code_sets)
+        parent = {"define": {"drug": "first(drugs).code"}}
+        statistics = [Histogram([{"column": "drug", "values": ["M01AH"]}], rho="1")]
+        (warning,) = client.estimate("clinical", statistics, **parent).statistics[0].warnings
+        assert client.release("clinical", statistics, **parent).warnings == [warning.detail]
+    assert warning.code == "exact_code"
     assert count.warnings[0] == "code set 'typo': the vocabulary lacks 'M01AX99'"
     assert release.warnings == []
     (result,) = release.statistics

@@ -279,3 +279,13 @@ def test_pooled_output_has_every_analysis(network):
     for cell, condition in zip(cells, GROUP_CONDITIONS, strict=True):
         margin = cell["high"] - cell["estimate"]
         assert abs(cell["estimate"] - count_new_users(network, condition)) < 3 * margin < 1000
+
+
+@pytest.mark.parametrize("events", ["first(drugs)", "union(periods, drugs)"])
+def test_outcome_needs_a_cohort_with_an_end(network, events):
+    definitions = {"define": {"cohort": events}}
+    assert request_plan(network, {"definitions": definitions}).status == 200
+    response = request_plan(network, {"definitions": definitions, "outcome": OUTCOME})
+    assert response.status == 400 and "UNTIL e.period_end" in response.json()["detail"]
+    definitions["define"]["cohort"] += " e UNTIL e.period_end"
+    assert request_plan(network, {"definitions": definitions, "outcome": OUTCOME}).status == 200

@@ -9,6 +9,7 @@ from tests.integration.test_cohort_designs import (
     run_analysis,
 )
 from tests.support.diagnoses import DIABETES, INFARCTION, publish_extension, start_diagnosis_network
+from tests.support.network import run_command, wait_until
 
 
 @pytest.fixture
@@ -102,3 +103,36 @@ def test_text_form_with_an_entry_record_keeps_criteria_on_it(network):
         response = request_plan(network, design)
         assert response.status == 400
         assert "'missing'" in response.json()["detail"]
+
+
+def test_tables_after_the_drop_of_the_only_site_with_a_new_category(tmp_path):
+    design = {"entry": DIABETES | {"occurrence": "any"}}
+    with start_diagnosis_network(tmp_path, site_count=3) as network:
+        for site in network.sites:
+            options = ("--dataset", "clinical", "--max-dropped-sites", "1")
+            run_command("site", "policy", network.directory / site, *options)
+        publish_extension(network, adds_periods=False)
+        body = build_request(network, design, "baseline")
+        # The first site votes and stops, so the release is decided and survives the drop.
+        network.pause_node(*network.get_names("site-02"))
+        pending_id = network.call_api("POST", "/v1/releases?wait=0", body).json()["id"]
+
+        def wait_for_site(site):
+            wait_until(lambda: network.get_release(pending_id, 0).json()["waiting_for"] == [site])
+
+        wait_for_site("site-02")
+        network.stop_node(*network.get_names("site-01"))
+        network.resume_node(*network.get_names("site-02"))
+        wait_for_site("site-01")
+        options = ("--dataset", "clinical", "--drop", "site-01")
+        run_command("network", "roster", network.directory / "coordinator", *options)
+        with network.create_client() as client:
+            wait_until(lambda: len(client.get_dataset("clinical").sites) == 2)
+            release_id = client.get_release(pending_id).id
+            estimate = client.estimate("clinical", [{"kind": "count", "rho": "1"}])
+        response = request_tables(network, release_id, design, "baseline")
+    assert response.status == 200, response.body
+    (table,) = response.json()["tables"]
+    assert table["labels"] == ["Sex: female", "Sex: other", "Sex: not recorded"]
+    assert table["missing_sites"] == ["site-01"] and "site-01" in table["csv"]
+    assert "site-01" in estimate.statistics[0].warnings[0].detail

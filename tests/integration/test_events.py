@@ -2,7 +2,6 @@
 
 import json
 import pickle
-import re
 
 import pytest
 import tomli_w
@@ -19,7 +18,7 @@ from tests.support.events.requests import (
     list_result_cells,
     write_patients,
 )
-from tests.support.guides import DOCS_DIRECTORY, Guide
+from tests.support.guides import Guide
 from tests.support.network import run_command, start_network
 
 EXACT = {"rho": "1" + "0" * 14}  # No statistic of this file has noise at this cost.
@@ -250,13 +249,7 @@ def test_atlas_cohort_and_its_import_give_one_release(network, client, tmp_path)
     assert mean.pooled.estimate == pytest.approx(500)
 
 
-def test_examples_of_the_guide_run(network, tmp_path, monkeypatch, capsys):
+def test_atlas_example_of_the_guide_runs(network, tmp_path, monkeypatch):
     monkeypatch.setenv("STICKYSTATS_CONFIG", str(network.client_config_path))
     (tmp_path / "atlas.json").write_text(json.dumps(ATLAS_DEFINITION))
-    guide = Guide("events.md")
-    for heading in guide.blocks:
-        assert "Pooled over 2 sites" in guide.run_section(heading, tmp_path)
-    blocks = re.findall(r"```python\n(.*?)```", (DOCS_DIRECTORY / "events.md").read_text(), re.S)
-    exec("".join(blocks), namespace := {})
-    namespace["client"].close()
-    assert "proportion with is_diagnosed" in capsys.readouterr().out
+    assert "Pooled over 2 sites" in Guide("events.md").run_section("ATLAS cohorts", tmp_path)

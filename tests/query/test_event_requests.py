@@ -45,8 +45,9 @@ AXES = [
 ]
 
 
-def define_body(body, schema=SCHEMA):
-    return define_request(decode_request(body), schema, POOLING, vocabulary=VOCABULARY).statistics
+def define_body(body, schema=SCHEMA, validates_codes=True):
+    options = {"vocabulary": VOCABULARY, "validates_codes": validates_codes}
+    return define_request(decode_request(body), schema, POOLING, **options).statistics
 
 
 def encode_body(fields, define=DEFINE, code_sets=CODE_SETS):
@@ -237,7 +238,8 @@ def test_saved_requests_of_random_expressions_have_the_same_definitions():
             {"by": [{"column": "v", "edges": [0, 1]}]},
         ):
             try:
-                result = define_statistic(fields, schema, **options)
+                # The generator writes ambiguous names. The saved request must have none.
+                [result] = define_body(encode_body(fields, **options), schema, False)
             except InvalidRequest:
                 continue  # `v` has another type.
             event_count += bool(result.statistic.events)

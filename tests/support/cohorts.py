@@ -79,6 +79,8 @@ _OMOP_CONCEPTS = (
     (11, "Type 2 diabetes mellitus", "Condition", "SNOMED", "S", "44054006"),
     (12, "Type 1 diabetes mellitus", "Condition", "SNOMED", "S", "46635009"),
     (13, "Adult-onset diabetes", "Condition", "ICD10CM", "", "E11"),
+    (14, "Diabetes of both types", "Condition", "ICD10CM", "", "E13"),
+    (15, "Glucose disorders", "Condition", "MedDRA", "C", "10018424"),
     (20, "metformin", "Drug", "RxNorm", "S", "6809"),
     (8532, "FEMALE", "Gender", "Gender", "S", "F"),
     (8507, "MALE", "Gender", "Gender", "S", "M"),
@@ -104,11 +106,11 @@ def _write_athena_files(directory):
         "concept": [header, *[(*row, "Finding", "") for row in _OMOP_CONCEPTS]],
         "concept_ancestor": [
             ("ancestor_concept_id", "descendant_concept_id", "min_levels_of_separation"),
-            *[(10, 11, 1), (10, 12, 1)],
+            *[(10, 11, 1), (10, 12, 1), (15, 11, 1), (15, 12, 1)],
         ],
         "concept_relationship": [
             ("concept_id_1", "concept_id_2", "relationship_id", "invalid_reason"),
-            (13, 11, "Maps to", ""),
+            *[(*pair, "Maps to", "") for pair in [(13, 11), (14, 11), (14, 12), (15, 11)]],
         ],
     }
     directory.mkdir()

@@ -27,7 +27,7 @@ events.periods = {{ start = {{ {DATE} }}, end = {{ {DATE} }} }}
 """
 
 
-def _publish_rows(network, snapshot, has_periods):
+def _publish_rows(network, snapshot, has_periods, sites):
     tables = {
         "patients": ["id,sex", *(f"{key},{'female' * (key >= 50)}" for key in range(1000))],
         "conditions": [
@@ -42,24 +42,28 @@ def _publish_rows(network, snapshot, has_periods):
     texts = {name: "\n".join(rows) + "\n" for name, rows in tables.items()}
     directory = network.directory.parent / snapshot
     (source,), options = write_export(directory, {"labs": None, "periods": None} | texts)
-    network.publish_all(snapshot, source=source, options=options)
+    for site in sites:
+        network.publish(site, snapshot, source=source, options=options)
     path = "/v1/datasets/clinical"
     wait_until(lambda: network.call_api("GET", path).json()["sites"][0]["snapshot"] == snapshot)
 
 
 @contextmanager
-def start_diagnosis_network(directory):
+def start_diagnosis_network(directory, site_count=1):
     (schema_path := directory / "schema.toml").write_text(_SCHEMA)
-    with start_network(directory, 1, schema_path=schema_path, **NETWORK_OPTIONS) as network:
-        _publish_rows(network, "s1", has_periods=False)
+    with start_network(
+        directory, site_count, schema_path=schema_path, **NETWORK_OPTIONS
+    ) as network:
+        _publish_rows(network, "s1", has_periods=False, sites=network.sites)
         network.url = next(iter(network.urls.values()))
         yield network
 
 
-def publish_extension(network):
+def publish_extension(network, adds_periods=True):
+    """Only the first site approves it and publishes."""
     path, site = network.directory.parent / "extension.toml", network.directory / "site-01"
-    path.write_text(_SCHEMA.replace('"female"', '"female", "other"') + _PERIODS)
+    path.write_text(_SCHEMA.replace('"female"', '"female", "other"') + _PERIODS * adds_periods)
     run_command("network", "extend-schema", network.directory / "coordinator", "--schema", path)
     wait_until(lambda: list_approvals(site))
     approve_all(site)
-    _publish_rows(network, "s2", has_periods=True)
+    _publish_rows(network, "s2", has_periods=adds_periods, sites=[site.name])

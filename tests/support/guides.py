@@ -35,6 +35,27 @@ def extract_blocks(markdown):
     return blocks
 
 
+def run_script(script, directory, check=True, **variables):
+    """Return stdout and stderr."""
+    prelude = 'stickystats() { "$GUIDE_PYTHON" -m stickystats "$@"; }\n'
+    result = subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", prelude + script],
+        cwd=directory,
+        env={
+            **os.environ,
+            "GUIDE_PYTHON": sys.executable,
+            **{name: str(value) for name, value in variables.items()},
+        },
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        timeout=BLOCK_TIMEOUT_S,
+    )
+    assert not check or result.returncode == 0, f"{script}\n{result.stdout}"
+    return result.stdout
+
+
 class Guide:
     def __init__(self, *file_names):
         pages = [(DOCS_DIRECTORY / file_name).read_text() for file_name in file_names]
@@ -46,23 +67,7 @@ class Guide:
         indexes = range(len(self.blocks[heading])) if block is None else [block]
         self._executed.update((heading, index) for index in indexes)
         script = "".join(self.blocks[heading][index] for index in indexes)
-        prelude = 'stickystats() { "$GUIDE_PYTHON" -m stickystats "$@"; }\n'
-        result = subprocess.run(
-            ["bash", "-euo", "pipefail", "-c", prelude + script],
-            cwd=directory,
-            env={
-                **os.environ,
-                "GUIDE_PYTHON": sys.executable,
-                **{name: str(value) for name, value in variables.items()},
-            },
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            timeout=BLOCK_TIMEOUT_S,
-        )
-        assert not check or result.returncode == 0, f"{heading}:\n{script}\n{result.stdout}"
-        return result.stdout
+        return run_script(script, directory, check, **variables)
 
     def get_unexecuted_blocks(self):
         """Return (heading, index) of each block that no call has run."""

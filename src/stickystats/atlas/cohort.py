@@ -32,6 +32,11 @@ def import_cohort(definition: bytes | str | Mapping[str, Any]) -> dict[str, Any]
     """
     try:
         value = decode_json(definition) if isinstance(definition, bytes | str) else definition
+        if isinstance(value, Mapping) and "expression" in value:
+            raise InvalidRequest(
+                "it is a WebAPI response; use only its field `expression`, or the JSON of ATLAS's "
+                "Export tab"
+            )
         cohort = model.convert_json(value, model.Cohort)
         translator = CriteriaTranslator(CodeSetCollector(cohort.concept_sets))
         entries = _define_entries(cohort, translator)

@@ -88,7 +88,7 @@ ProgressCallback = Callable[[Pending], None]
 def print_progress(pending: Pending) -> None:
     """The default progress callback: one line on standard error."""
     sites = ", ".join(pending.waiting_for) or "the coordinator"
-    print(format_value(f"release {pending.id[:12]} is waiting for {sites}"), file=sys.stderr)
+    print(format_value(f"release {pending.id} is waiting for {sites}"), file=sys.stderr)
 
 
 class Client:

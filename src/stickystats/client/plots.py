@@ -1,6 +1,7 @@
 """Figures of tables: bars, steps or a heat map for pooled counts, curves, and forest plots."""
 
 import datetime
+import textwrap
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -22,6 +23,7 @@ MAX_TICKS = 12
 DATE_TICK_COUNT = 5
 MAX_LABEL_LENGTH = 48
 MAX_TITLE_LENGTH = 90
+MAX_LEGEND_LINES = 40
 WIDTH_INCHES = 8.0
 ROW_HEIGHT_INCHES = 0.24
 MARGIN_HEIGHT_INCHES = 1.5
@@ -41,7 +43,11 @@ def plot_tables(tables: Sequence[TableData]) -> "Figure":
     pyplot = import_optional("matplotlib.pyplot")
     tables = [table.add_code_names() for table in tables]
     panels = list(map(_select_panel, tables))
-    heights = [panel.height_inches for panel in panels]
+    legends = list(map(_format_legend, tables))
+    heights = [
+        panel.height_inches + ROW_HEIGHT_INCHES * len(legend)
+        for panel, legend in zip(panels, legends, strict=True)
+    ]
     figure: Figure = pyplot.figure(figsize=(WIDTH_INCHES, sum(heights)), layout="constrained")
     grid = figure.add_gridspec(len(tables), 1, height_ratios=heights)
     for index, (table, panel) in enumerate(zip(tables, panels, strict=True)):
@@ -54,7 +60,20 @@ def plot_tables(tables: Sequence[TableData]) -> "Figure":
         if panel.draw is not _draw_heat_map:
             lines.append(table.interval_note)
         subfigure.suptitle("\n".join(lines), fontsize="medium", x=0.01, ha="left")
+        if legend := legends[index]:
+            subfigure.supxlabel("\n".join(legend), fontsize="small", x=0.01, ha="left")
     return figure
+
+
+def _format_legend(table: TableData) -> list[str]:
+    """The last lines define the names that the plot shows, so a long legend keeps those."""
+    lines = [
+        _escape_text(line, MAX_TITLE_LENGTH)
+        for text in table.legend[-MAX_LEGEND_LINES:]
+        for line in textwrap.wrap(text, MAX_TITLE_LENGTH, max_lines=3)
+    ]
+    is_complete = max(len(lines), len(table.legend)) <= MAX_LEGEND_LINES
+    return lines if is_complete else ["...", *lines[-MAX_LEGEND_LINES:]]
 
 
 def _select_panel(table: TableData) -> _Panel:

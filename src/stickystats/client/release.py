@@ -110,9 +110,9 @@ class Release:
         self.roster = fields.roster
         self.sites = fields.sites
         self.missing_sites = list(missing_sites)  # Temporarily dropped. Not in the document.
-        self.warnings: list[str] = []  # About the request's code sets. Not in the document.
+        self.warnings: list[str] = []  # About the request's codes. Not in the document.
         self.statistics = [
-            Result(result, names, self._source.get_result_loader(index))
+            Result(result, names, self._source.get_result_loader(index), self.missing_sites)
             for index, (result, names) in enumerate(
                 zip(fields.statistics, list_result_names(fields.statistics, requested), strict=True)
             )
@@ -188,7 +188,7 @@ class Release:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Pickle the document and names: `fetch_roster` refers to the client and its token."""
-        return type(self), (self.document, None, self._requested)
+        return type(self), (self.document, None, self._requested, self.missing_sites)
 
     def __repr__(self) -> str:
         return f"<{self._describe_release()}>"

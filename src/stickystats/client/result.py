@@ -59,7 +59,7 @@ class Result:
 
     With pooled output, `sites` is empty. `legend` defines the names that were generated for
     defined values, if the release was read without its request. `code_names` has the vocabulary's
-    names, by axis and code.
+    names, by axis and code. `missing_sites` is as in `Release`.
     """
 
     def __init__(
@@ -67,7 +67,9 @@ class Result:
         encoded: EncodedResult,
         names: ResultNames,
         load_with_sites: Callable[[], EncodedResult] | None = None,
+        missing_sites: Sequence[str] = (),
     ) -> None:
+        self.missing_sites = missing_sites
         self._load_with_sites = load_with_sites
         self._names = names
         self._encoded = msgspec.structs.replace(encoded, axes=names.axes)
@@ -148,7 +150,7 @@ class Result:
         is_additive = self.kind in ("count", "histogram")
         labels, subset = expand_labels(axes), self._describe_subset({})
         table = Table(self.title, labels, values, is_additive=is_additive, subset=subset)
-        return replace(table, code_names=self.code_names)
+        return replace(table, code_names=self.code_names, legend=self.legend)
 
     def to_site_table(self) -> Table:
         """Return one row per cell and site, each with the interval for that site's noise."""
@@ -332,7 +334,7 @@ class Result:
         if read_flag("per_site", grouping.get("per_site", False)):
             self._check_site_values()
         table = derive(*arguments, grouping)
-        subset = "; ".join(filter(None, [*self._describe_edges(), self._describe_subset(grouping)]))
+        subset = self._describe_subset(grouping, *self._describe_edges())
         table = replace(table, subset=subset, code_names=self.code_names, legend=self.legend)
         if grouping.get("per_site"):
             return replace(table, pooled=derive(*arguments, {**grouping, "per_site": False}))
@@ -347,9 +349,14 @@ class Result:
         for name, axis in zip(self.axis_names, self.definition.get("by", ()), strict=True):
             if edges := axis.get("edges"):
                 yield f"without {name} outside [{edges[0]}, {edges[-1]})"
+        for index in self._names.code_axis_indexes:
+            yield f"without rows whose {self.axis_names[index]} is a code that the axis lacks"
 
-    def _describe_subset(self, grouping: Grouping) -> str:
-        parts = [f"only {name}: {cells}" for name, cells in grouping.get("only", {}).items()]
+    def _describe_subset(self, grouping: Grouping, *omissions: str) -> str:
+        """The missing sites are first, since a heading is shortened at its end."""
+        parts = [f"without {', '.join(self.missing_sites)}"] if self.missing_sites else []
+        parts += omissions
+        parts += [f"only {name}: {cells}" for name, cells in grouping.get("only", {}).items()]
         return "; ".join([*parts, f"where {self.where}"] if self.where else parts)
 
     @cached_property

@@ -100,6 +100,7 @@ class CriterionTranslator:
             None,
         )
         self._find_concept = find_concept
+        self._patient_aliases: dict[str, str] = {}  # By column name.
 
     def get_table(self, name: str) -> EventTable:
         if (table := self.schema.find_table(name)) is None:
@@ -115,12 +116,22 @@ class CriterionTranslator:
         self.code_sets[name] = code_set
         return name
 
+    def define_patient_aliases(self) -> dict[str, str]:
+        """Return a definition for each patients' column whose name events have too."""
+        names = [it.name for it in self.schema.columns if self.schema.is_event_column(it.name)]
+        self._patient_aliases = {name: f"cohort_column{i}" for i, name in enumerate(names, 1)}
+        return {alias: quote_name(name) for name, alias in self._patient_aliases.items()}
+
+    def _format_patient_column(self, name: str) -> str:
+        return self._patient_aliases.get(name) or quote_name(name)
+
     def translate_age(self, entry: str) -> str:
         """`entry` is the alias or the definition of the entry event."""
         if (column := self.birth_column) is None:
             names = ", ".join(BIRTH_COLUMN_NAMES)
             raise InvalidRequest(f"an age needs one of the columns {names}")
-        year = f"year({column.name})" if column.type == "date" else column.name
+        name = self._format_patient_column(column.name)
+        year = f"year({name})" if column.type == "date" else name
         return f"year({entry}.start) - {year}"
 
     def translate_selection(self, selection: model.EventSelection) -> tuple[str, list[str], str]:
@@ -179,7 +190,8 @@ class CriterionTranslator:
         if (column := columns_by_name.get(item.column)) is None:
             advice = suggest_name(item.column, columns_by_name)
             raise InvalidRequest(f"unknown column {quote_input(item.column)}; {advice}")
-        subject, label = prefix + quote_name(column.name), format_name(column.name)
+        name, label = column.name, format_name(column.name)
+        subject = prefix + quote_name(name) if prefix else self._format_patient_column(name)
         has_range = item.minimum is not None or item.maximum is not None
         if has_range + bool(item.values) + bool(item.code_set) > 1:
             raise InvalidRequest("a filter takes only one of a range, `values` and `code_set`")

@@ -15,13 +15,13 @@ from stickystats.cohorts.criteria import (
     join_alternatives,
 )
 from stickystats.query.errors import InvalidRequest, call_at, quote_input
+from stickystats.query.events.compiler import COHORT_NAME as COHORT_NAME
 from stickystats.query.schema.model import Column
 
-COHORT_NAME = "cohort"
 COHORT_FILTER = f"exists({COHORT_NAME})"
+OPEN_END = "DATE '9999-12-31'"
 
 _DATE_COLUMNS = (Column("start", "date"),)
-_OPEN_END = "DATE '9999-12-31'"
 
 
 class Membership(NamedTuple):
@@ -64,6 +64,7 @@ def _translate_entry(
         rules.append(Clause(f"e.start - e.period_start >= {days}", f"Keep only those who {rule}"))
     elif entry.prior_days:
         raise InvalidRequest("entry: `prior_days` needs a dataset with observation periods")
+    aliases = translator.define_patient_aliases()
     translate_group = partial(_translate_group, translator, columns)
     rules += [call_at(f"groups[{i}]", translate_group, group) for i, group in enumerate(groups)]
 
@@ -71,14 +72,14 @@ def _translate_entry(
         events, opening = f"first({events})", f"Patients enter at their first record {text}."
     else:
         opening = f"Patients enter at their earliest record {text} that passes every step below."
-    define = {"cohort_step0": events}
+    define = {**aliases, "cohort_step0": events}
     steps = [Clause("cohort_step0", f"Patients with a record {text}")]
     for index, rule_clause in enumerate(rules, start=1):
         name = f"cohort_step{index}"
         define[name] = f"{steps[-1].expression} e WHERE {rule_clause.expression}"
         steps.append(Clause(name, rule_clause.text))
     # The text form has only `define`, so the end of follow-up must be the event's end.
-    last_step, end = steps[-1].expression, "e.period_end" if has_periods else _OPEN_END
+    last_step, end = steps[-1].expression, "e.period_end" if has_periods else OPEN_END
     define[COHORT_NAME] = f"first({last_step}) e UNTIL {end}"
     sentences = [opening, *[f"{rule_clause.text}." for rule_clause in rules]]
     exit_text = "the end of observation" if has_periods else None
@@ -127,7 +128,7 @@ def _read_definitions(
         raise InvalidRequest(f"definitions: `define` must have {COHORT_NAME!r}, as events")
     sentence = "Patients enter at their first event of “cohort”, which the text form defines."
     steps = [Clause(COHORT_NAME, "Patients in the cohort")]
-    is_open = definitions.define[COHORT_NAME].rstrip().endswith(f"UNTIL {_OPEN_END}")
+    is_open = definitions.define[COHORT_NAME].rstrip().endswith(f"UNTIL {OPEN_END}")
     exit_text = None if is_open else "cohort exit"
     membership = Membership(
         definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, exit_text

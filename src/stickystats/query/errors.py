@@ -29,7 +29,11 @@ class TooCostly(TooLarge):
 
 
 class UnmatchableCode(InvalidRequest):
-    """A code pattern has a canonical form, but no new snapshot can have a code that matches it."""
+    """A code pattern has a canonical form, but no new snapshot can have a code that matches it.
+
+    Likewise for any other misleading input that a released version accepted, so that a saved
+    release stays repeatable. `validates_codes` enables all of these checks.
+    """
 
 
 def check_limit(description: str, value: int, limit: int) -> None:

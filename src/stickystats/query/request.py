@@ -49,6 +49,7 @@ from stickystats.query.scopes import ColumnScope, EventScope, Scope
 from stickystats.query.statistics.axis_orders import get_axis_key
 from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic, encode_with_filter
+from stickystats.query.statistics.exact_codes import list_exact_code_warnings
 from stickystats.query.statistics.margins import resolve_cost
 from stickystats.query.statistics.model import (
     COST_DECIMAL_PLACES,
@@ -108,6 +109,7 @@ class DefinedStatistic(NamedTuple):
 class DefinedRequest(NamedTuple):
     statistics: list[DefinedStatistic]
     set_warnings: list[SetWarning]
+    exact_code_warnings: list[str]  # A text or "" per statistic.
     cost_error: str = ""  # The message of TooCostly. The request may only repeat a saved release.
 
 
@@ -173,8 +175,7 @@ def define_request(
     def define_in_scope(scope: Scope) -> DefinedRequest:
         canonicalizer = _Canonicalizer(scope, pooling, mechanism)
         results = canonicalizer.define_statistics(request.statistics, checks_text_size)
-        if scope.resolver:
-            scope.resolver.check_partial_sets()
+        scope.check_request()
         # These are the checks that sites run, so that none refuses an admitted definition.
         statistics, cost_error = [result.statistic for result in results], ""
         if any(statistic.events for statistic in statistics):
@@ -187,9 +188,11 @@ def define_request(
         for index, result in enumerate(results):
             if result.needs_check:
                 call_at(_LOCATIONS[index], decode_statistic, result.definition)
-        return DefinedRequest(
-            results, scope.resolver.warnings if scope.resolver else [], cost_error
+        set_warnings = scope.resolver.warnings if scope.resolver else []
+        exact_code_warnings = list_exact_code_warnings(
+            statistics, schema, vocabulary, scope.derived_nodes
         )
+        return DefinedRequest(results, set_warnings, exact_code_warnings, cost_error)
 
     if not request.code_sets and not request.define:
         try:

@@ -11,6 +11,7 @@ from stickystats.query.events.code_sets import CodeSetResolver, SetRequest
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.expansion import Expander
 from stickystats.query.events.form import EventForm, build_event_form
+from stickystats.query.events.nodes import Node
 from stickystats.query.events.operations import PatientColumn
 from stickystats.query.events.parser import parse_expression
 from stickystats.query.events.vocabulary import Vocabulary
@@ -35,6 +36,7 @@ class Scope(Protocol):
 
     simplifier: Simplifier
     resolver: CodeSetResolver | None
+    derived_nodes: dict[str, Node]  # By derived column.
 
     def resolve_value(self, name: str, is_axis: bool) -> NamedValue: ...
 
@@ -45,6 +47,8 @@ class Scope(Protocol):
     def build_predicate(self, text: str) -> Predicate: ...
 
     def add_event_form(self, statistic: Statistic) -> Statistic: ...
+
+    def check_request(self) -> None: ...
 
 
 class ColumnScope:
@@ -58,6 +62,7 @@ class ColumnScope:
         validates_codes: bool,
     ) -> None:
         self.simplifier = Simplifier(schema, max_step_count)
+        self.derived_nodes: dict[str, Node] = {}
         self._schema = schema
         self._expressions: dict[str, Expression] = {}
         self._builder = PredicateBuilder(self.simplifier, validates_codes)
@@ -89,6 +94,9 @@ class ColumnScope:
     def add_event_form(self, statistic: Statistic) -> Statistic:
         return statistic
 
+    def check_request(self) -> None:
+        """Each condition was checked by itself."""
+
 
 class EventScope:
     """Adds event tables, code sets and definitions. Other conditions keep their canonical form."""
@@ -96,11 +104,13 @@ class EventScope:
     def __init__(self, compiler: Compiler) -> None:
         self.simplifier = compiler.converter.simplifier
         self.resolver: CodeSetResolver | None = compiler.resolver
+        self.derived_nodes = compiler.converter.nodes_by_column
         self._compiler = compiler
         self._forms: dict[tuple[str, ...], EventForm | None] = {(): None}
 
     def resolve_value(self, name: str, is_axis: bool) -> NamedValue:
-        if (schema := self._compiler.graph.schema).has_column(name):
+        schema = self._compiler.graph.schema
+        if schema.has_column(name) and not self._compiler.has_definition(name):
             column = schema.get_column(name)
             return NamedValue(column.name, column)
         node, converter = self._compiler.compile_name(name), self._compiler.converter
@@ -125,3 +135,6 @@ class EventScope:
             nodes = [self._compiler.converter.nodes_by_column[name] for name in names]
             self._forms[names] = build_event_form(nodes, self._compiler.graph)
         return replace(statistic, events=self._forms[names])
+
+    def check_request(self) -> None:
+        self._compiler.check_request()

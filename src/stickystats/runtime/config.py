@@ -22,7 +22,7 @@ GROUP_CONFIG_NAME = "group.toml"
 MOVED_REPLICAS_HEADER = "Moved-Replicas"
 # Of the response to a release request: per statistic, the index in `by` of each of its `axes`.
 AXIS_INDEXES_HEADER = "Axis-Indexes"
-CODE_WARNINGS_HEADER = "Code-Warnings"  # Likewise: what `allow_unknown` let pass.
+CODE_WARNINGS_HEADER = "Code-Warnings"  # Likewise: codes that may match nobody.
 STAGING_NAME = ".incomplete"
 MOVED_LIST_NAME = "moved"  # While STAGING_NAME has it, the entries that it lists are incomplete.
 

@@ -12,6 +12,8 @@ from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.canonical.predicate import And
 from stickystats.query.schema.model import encode_schema
 from tests.query.canonical.test_normal_form import CONDITIONS, MEAN, create_schema, normalize_where
+from tests.query.events.test_code_checks import define_count
+from tests.support.events.fixtures import SCHEMA, VOCABULARY
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 
@@ -114,3 +116,11 @@ def test_large_condition_is_charged_only_for_its_truth_tables():
     assert matcher.table_work < search_index.MAX_TABLE_WORK // 50
     statistics.append(normalize_where("sex <> '00001' AND (sex = '00007' OR smoker)", schema))
     assert search.matches_entry(create_search_entry(statistics, []))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot spell `descendants`")
+def test_search_finds_a_set_with_descendants_by_its_codes():
+    code_sets = {"metformin": {"descendants": ["10"]}}
+    result = define_count("exists(drugs[metformin])", SCHEMA, VOCABULARY, code_sets=code_sets)
+    search = create_search("exists(drugs d WHERE has_code(d.code, '10', '11', '12', '13'))", SCHEMA)
+    assert search.matches_entry(create_search_entry([result.statistics[0].statistic], []))

@@ -135,8 +135,36 @@ def test_set_on_a_union_tests_the_column_of_each_table():
     ],
 )
 def test_warnings_cover_event_conditions(where, expected):
-    statistic = define_count(where, SCHEMA, VOCABULARY).statistics[0].statistic
-    assert [item.code for item in iterate_warnings(statistic, EmptyCellFinder(SCHEMA))] == expected
+    result = define_count(where, SCHEMA, VOCABULARY)
+    warnings = iterate_warnings(result.statistics[0].statistic, EmptyCellFinder(SCHEMA))
+    exact_codes = ["exact_code" for text in result.exact_code_warnings if text]
+    assert [item.code for item in warnings] + exact_codes == expected
+
+
+@pytest.mark.parametrize(
+    ("codes", "expected"),
+    [(["11", "12", "20"], "12"), (["10"], "10"), (["11", "12", "13"], None), (["20"], None)],
+)
+def test_exact_code_with_an_unlisted_descendant_has_a_warning(codes, expected):
+    result = define_count("exists(drugs[s])", SCHEMA, VOCABULARY, code_sets={"s": {"codes": codes}})
+    [warning] = result.exact_code_warnings
+    assert warning.startswith(f"'{expected}' matches only") if expected else not warning
+
+
+@pytest.mark.parametrize(
+    ("table", "codes", "advice"),
+    [
+        ("conditions", ["E11"], "write 'E11*', in a `cases` axis"),
+        ("drugs", ["11", "12", "13"], "`descendants`, in a `cases` axis"),
+        ("drugs", ["11", "13"], ""),
+    ],
+)
+def test_parent_code_on_an_axis_has_a_warning(table, codes, advice):
+    statistic = {"kind": "histogram", "by": [{"column": "x", "values": codes}], "rho": "1"}
+    define = {"x": f"first({table}).code"}
+    request = ReleaseRequest(dataset="clinical", define=define, statistics=[statistic])
+    [warning] = define_request(request, SCHEMA, vocabulary=VOCABULARY).exact_code_warnings
+    assert warning.endswith(advice) and bool(warning) == bool(advice)
 
 
 def define_cohort(entry_concepts, other_criteria=()):

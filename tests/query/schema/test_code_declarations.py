@@ -10,8 +10,7 @@ from stickystats.query.schema.model import (
     encode_schema,
     parse_schema,
 )
-from stickystats.query.statistics.empty_cells import EmptyCellFinder
-from stickystats.query.statistics.warnings import iterate_warnings
+from stickystats.query.statistics.exact_codes import list_exact_code_warnings
 from tests.support.query import build_statistic
 
 
@@ -73,5 +72,5 @@ def test_requests_get_the_latest_declarations_but_no_unpublished_column():
 def test_estimate_advises_a_prefix_only_for_a_code_with_subdivisions(fields, code, is_advised):
     schema = decode_schema(encode_version(fields))
     statistic = build_statistic(schema, where=f"has_code(x, '{code}')")
-    warnings = iterate_warnings(statistic, EmptyCellFinder(schema))
-    assert [warning.code for warning in warnings] == ["exact_code"] * is_advised
+    [warning] = list_exact_code_warnings([statistic], schema, None, {})
+    assert (f"write '{code}*'" in warning) if is_advised else not warning

@@ -54,7 +54,7 @@ class Connection:
 
 def _write_csv(table: Table) -> None:
     table.write_csv(sys.stdout)
-    for line in table.legend:
+    for line in filter(None, [table.subset, *table.legend]):
         print(escape_controls(line), file=sys.stderr)
 
 

@@ -27,8 +27,7 @@ def print_json(value: object) -> None:
 
 def print_release(release: "Release", include_sites: bool = False) -> None:
     for result in release.statistics:
-        legend = map(format_value, result.legend)
-        print(result.to_table(include_sites), *legend, sep="\n", end="\n\n")
+        print(result.to_table(include_sites), end="\n\n")
     print(f"Pooled over {len(release.sites)} site{'' if len(release.sites) == 1 else 's'}.")
     if release.missing_sites:
         print(format_value(f"Missing sites: {', '.join(release.missing_sites)}"))

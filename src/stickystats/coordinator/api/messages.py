@@ -12,7 +12,7 @@ from stickystats.coordinator.state.commands import Call
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling
 from stickystats.query.statistics.pooled import read_mechanism
-from stickystats.query.statistics.warnings import summarize_set_warnings
+from stickystats.query.statistics.warnings import summarize_code_warnings
 from stickystats.runtime.config import AXIS_INDEXES_HEADER, CODE_WARNINGS_HEADER
 
 # A larger document is read with `ReadDocument`, once for all the clients that are receiving it.
@@ -65,8 +65,9 @@ class ParsedBody(msgspec.Struct):
         headers = {}
         if any(orders := self.canonical.axis_indexes):
             headers[AXIS_INDEXES_HEADER] = msgspec.json.encode(orders).decode()
-        if set_warnings := self.canonical.set_warnings:
-            headers[CODE_WARNINGS_HEADER] = json.dumps(summarize_set_warnings(set_warnings))
+        warnings = self.canonical.set_warnings, self.canonical.exact_code_warnings
+        if any(map(any, warnings)):
+            headers[CODE_WARNINGS_HEADER] = json.dumps(summarize_code_warnings(*warnings))
         return headers
 
     def replace_canonical(self, canonical: CanonicalRequest) -> "ParsedBody":

@@ -65,6 +65,7 @@ class CanonicalRequest(msgspec.Struct, frozen=True):
     axis_indexes: tuple[tuple[int, ...], ...] = ()
     set_warnings: tuple[SetWarning, ...] = ()
     order_columns: tuple[str, ...] = ()  # This and `columns` are as in `Reads`.
+    exact_code_warnings: tuple[str, ...] = ()  # As in `DefinedRequest`.
 
 
 def canonicalize_body(
@@ -200,4 +201,5 @@ def _define_request(
         axis_indexes=axis_indexes,
         set_warnings=tuple(result.set_warnings),
         order_columns=tuple(sorted(reads.order_columns)),
+        exact_code_warnings=tuple(result.exact_code_warnings),
     )

@@ -4,14 +4,18 @@ from typing import Annotated, Any, TypedDict
 
 import msgspec
 
+from stickystats.cohorts.membership import COHORT_NAME, OPEN_END
 from stickystats.cohorts.model import decode_design
 from stickystats.cohorts.study import AnalysisName, Study, remove_unused_fields
 from stickystats.coordinator.api.bodies.fields import refer_to
 from stickystats.protocol.concepts import Concept
+from stickystats.query.errors import InvalidRequest
+from stickystats.query.events import operations as ops
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
+from stickystats.query.events.nodes import Node
 from stickystats.query.events.vocabulary import VocabularySource
-from stickystats.query.schema.model import decode_cached_schema
+from stickystats.query.schema.model import Schema, decode_cached_schema
 from stickystats.store.vocabulary.reader import VocabularyFile
 from stickystats.store.vocabulary.search import find_concepts
 
@@ -47,8 +51,26 @@ def build_study(
     fields = remove_unused_fields(fields, analysis) if analysis else fields
     study = Study(fields, schema, find_concept)
     code_sets = msgspec.json.decode(msgspec.json.encode(study.code_sets))
-    Compiler(Graph(schema, vocabulary), code_sets, study.define)
+    compiler = Compiler(Graph(schema, vocabulary), code_sets, study.define)
+    if study.outcome:
+        _check_follow_up(compiler.compile_value(f"count({COHORT_NAME})").operands[0], schema)
     return study
+
+
+def _check_follow_up(cohort: Node, schema: Schema) -> None:
+    """Follow-up stops at the cohort's `end`, which is the start in a table without that column."""
+    nodes = [cohort.origin]
+    for node in nodes:
+        match node.operation:
+            case ops.Union():
+                nodes += {operand.origin for operand in node.operands}.difference(nodes)
+            case ops.Table(name) if table := schema.find_table(name):
+                if all(column.name != "end" for column in table.columns):
+                    end = "e.period_end" if schema.observation_periods else OPEN_END
+                    raise InvalidRequest(
+                        f"outcome: table {name!r} has no `end`, so the cohort has no follow-up; "
+                        f"define {COHORT_NAME!r} as EVENTS e UNTIL {end}"
+                    )
 
 
 def create_plan(

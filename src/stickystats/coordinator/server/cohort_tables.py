@@ -50,6 +50,7 @@ class CohortTable(msgspec.Struct):
     columns: dict[str, list[TableCell | None]]
     notes: list[str]
     csv: str = ""
+    missing_sites: list[str] = []  # As in the header `Missing-Sites`.
 
 
 class _Axes(NamedTuple):
@@ -66,6 +67,7 @@ def derive_tables(
     stored_document: bytes,
     schema: bytes,
     get_vocabulary: VocabularySource,
+    missing_sites: Sequence[str],
 ) -> list[CohortTable]:
     """Raises InvalidRequest if the release's statistics lack the shape of the analysis."""
     study = build_study(design, schema, get_vocabulary, analysis)
@@ -91,6 +93,7 @@ def derive_tables(
                 "There is no estimate where the divisor could be noise alone. A larger cohort or "
                 "a smaller margin can give one."
             )
+        table.missing_sites = list(missing_sites)
         table.csv = _format_csv(table)
     return tables
 
@@ -289,6 +292,8 @@ def _format_csv(table: CohortTable) -> str:
         for name in INTERVAL_COLUMNS:
             column = [getattr(cell, name, None) for cell in cells]
             values.append(Column(f"{title}{suffix} ({name})", column))
+    if table.missing_sites:
+        values.append(Column("Missing sites", [" ".join(table.missing_sites)] * len(table.labels)))
     file = io.StringIO()
     Table(table.title, [Column(table.label_title or "Row", table.labels)], values).write_csv(file)
     return file.getvalue()

@@ -1,7 +1,6 @@
 """Readable summaries of definitions, for estimates and the catalogue. They run in workers."""
 
 from fractions import Fraction
-from itertools import starmap
 
 import msgspec
 
@@ -20,11 +19,10 @@ from stickystats.query.schema.model import decode_cached_schema
 from stickystats.query.statistics.binding import bind_statistics
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import (
-    describe_statistic,
+    describe_readable,
     format_where,
     join_description,
     make_readable,
-    split_description,
 )
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
 from stickystats.query.statistics.margins import get_margin
@@ -60,8 +58,9 @@ class Forecast(msgspec.Struct, frozen=True):
     warnings: list[StatisticWarning]
 
 
-def _shorten_description(text: str, legend: list[str]) -> str:
+def _shorten_description(readable: Statistic, legend: list[str]) -> str:
     """The legend is cut separately, so that it does not hide the filter."""
+    text = describe_readable(readable)
     return join_description(_cut_text(text), [_cut_text("; ".join(legend))] if legend else [])
 
 
@@ -74,8 +73,6 @@ def _cut_text(text: str) -> str:
 
 def _create_title(statistic: Statistic) -> str:
     """Return a heading without parameters, such as "Mean of bmi by sex: NOT smoker"."""
-    if statistic.events is not None:
-        [(statistic, _)] = make_readable([statistic])
     title = "Count"
     if statistic.measure is not None:
         title = f"{statistic.kind.capitalize()} of {statistic.measure.column}"
@@ -97,7 +94,14 @@ def get_release_cost(definitions: tuple[bytes, ...], unit: Unit) -> str:
 def get_search_entry(definitions: tuple[bytes, ...]) -> SearchEntry:
     """Return what `summarize_release` searches."""
     statistics = list(map(decode_statistic, definitions))
-    return create_search_entry(statistics, map(describe_statistic, statistics))
+    return _create_entry(statistics, make_readable(statistics))
+
+
+def _create_entry(
+    statistics: list[Statistic], readable: list[tuple[Statistic, list[str]]]
+) -> SearchEntry:
+    descriptions = (join_description(describe_readable(item), legend) for item, legend in readable)
+    return create_search_entry(statistics, descriptions)
 
 
 def summarize_release(
@@ -105,13 +109,12 @@ def summarize_release(
 ) -> list[Summary] | None:
     """Return None unless `search` matches the statistics' full descriptions."""
     statistics = list(map(decode_statistic, definitions))
-    parts = list(map(split_description, statistics))
-    descriptions = starmap(join_description, parts)
-    if search and not search.matches_entry(create_search_entry(statistics, descriptions), version):
+    readable = make_readable(statistics)
+    if search and not search.matches_entry(_create_entry(statistics, readable), version):
         return None
     return [
-        Summary(item.kind, _shorten_description(text, legend), _create_title(item), legend)
-        for item, (text, legend) in zip(statistics, parts, strict=True)
+        Summary(item.kind, _shorten_description(item, legend), _create_title(item), legend)
+        for item, legend in readable
     ]
 
 
@@ -122,14 +125,17 @@ def summarize_releases(
 
 
 def forecast_statistic(
-    definition: bytes, site_count: int, expected_count: int | None, finder: EmptyCellFinder
+    statistic: Statistic,
+    description: str,
+    site_count: int,
+    expected_count: int | None,
+    finder: EmptyCellFinder,
 ) -> Forecast:
     """The site margin of a mean is that of a site with an equal share of `expected_count`."""
-    statistic = decode_statistic(definition)
     row_count = None if expected_count is None else Fraction(expected_count)
     site_row_count = None if row_count is None else row_count / site_count
     return Forecast(
-        _shorten_description(*split_description(statistic)),
+        description,
         statistic.cell_count,
         statistic.cost.unit,
         format_amount(statistic.cost.amount),
@@ -141,10 +147,15 @@ def forecast_statistic(
 
 def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) -> list[Forecast]:
     finder = EmptyCellFinder(decode_cached_schema(schema))
-    pairs = zip(request.definitions, request.expected_counts, strict=True)
+    statistics = list(map(decode_statistic, request.definitions))
+    rows = zip(statistics, make_readable(statistics), request.expected_counts, strict=True)
     forecasts = [
-        forecast_statistic(definition, site_count, count, finder) for definition, count in pairs
+        forecast_statistic(statistic, _shorten_description(*readable), site_count, count, finder)
+        for statistic, readable, count in rows
     ]
+    for forecast, detail in zip(forecasts, request.exact_code_warnings, strict=True):
+        if detail:
+            forecast.warnings.append(StatisticWarning("exact_code", detail))
     # Code sets belong to the whole request, so their warnings appear once.
     forecasts[0].warnings.extend(dict.fromkeys(iterate_set_warnings(request.set_warnings)))
     return forecasts

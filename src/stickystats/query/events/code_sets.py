@@ -58,7 +58,7 @@ class CodeSetResolver:
         check_names(code_sets, "code set", InvalidRequest)
         self.warnings: list[SetWarning] = []
         self._expander = expander
-        self._validates_codes = validates_codes
+        self.validates_codes = validates_codes
         self._requests = {
             name.lower(): (name, call_at(f"code_sets.{name}", _read_set, value))
             for name, value in code_sets.items()
@@ -90,7 +90,7 @@ class CodeSetResolver:
             expansion = self._expander.compute_expansion(vocabulary, system, expression)
         else:
             expansion = self._expander.expand_set(system, expression)
-        if self._validates_codes:
+        if self.validates_codes:
             warning = SetWarning(name, column.name, *self._check_set(expression, expansion, column))
             if not request.allow_unknown:
                 _refuse_set(warning, expansion)
@@ -131,7 +131,7 @@ class CodeSetResolver:
 
     def _normalize_set(self, request: SetRequest, column: Column) -> SetExpression:
         self._expander.collect_codes(request.codes + request.descendants)
-        validates_codes = self._validates_codes
+        validates_codes = self.validates_codes
         ancestors, prefixes = parse_code_patterns(column, request.descendants, validates_codes)
         if prefixes:
             raise InvalidRequest(

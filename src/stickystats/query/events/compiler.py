@@ -38,6 +38,8 @@ from stickystats.query.schema.event_tables import DATE_COLUMNS
 from stickystats.query.schema.names import check_names
 from stickystats.query.schema.units import parse_date
 
+COHORT_NAME = "cohort"
+
 _STEPS_PER_SYNTAX_NODE = 5
 # The parameters of each function. "..." repeats the one before it.
 _PARAMETERS = {
@@ -85,6 +87,7 @@ class Compiler:
         self._selections = SelectionBuilder(self.converter)
         self._terms = TermBuilder(self.converter, self._comparisons)
         self._definitions: dict[str, Term] = {}
+        self._ambiguous_fields: dict[str, str] = {}  # By the bare name of a patients' column.
         self._aliases: list[tuple[str, Node]] = []  # With their events. The innermost is first.
         if not isinstance(definitions, dict):
             raise InvalidRequest(
@@ -116,8 +119,24 @@ class Compiler:
             self._compile_text(text, self._terms.convert_to_logical)
         )
 
+    def check_request(self) -> None:
+        """Raise UnmatchableCode if what was compiled is misleading, although it has a form."""
+        self.resolver.check_partial_sets()
+        if self._validates_codes and self._ambiguous_fields:
+            name, field = next(iter(self._ambiguous_fields.items()))
+            raise UnmatchableCode(
+                f"{name!r} is a column of the events and of the patients; write {field}, or give "
+                "the patients' column another name in `define`"
+            )
+
+    def has_definition(self, name: str) -> bool:
+        return name.lower() in self._definitions
+
+    def _is_declared(self, name: str) -> bool:
+        return self.graph.schema.has_column(name) or bool(self.graph.schema.find_table(name))
+
     def _add_definition(self, name: str, text: object) -> None:
-        if self.graph.schema.has_column(name) or self.graph.schema.find_table(name):
+        if self._is_declared(name) and COHORT_NAME not in self._definition_names:
             raise InvalidRequest("a column or an event table has this name; choose another")
         if not isinstance(text, str):
             raise InvalidRequest(f"expected an expression as a string, got {quote_input(text)}")
@@ -314,20 +333,35 @@ class Compiler:
 
     def _resolve_name(self, name: str) -> Term:
         patients = self.graph.schema
-        if name.lower() in self._definitions:
+        if self.has_definition(name):
+            # A saved cohort is immutable, so it keeps a name that a schema extension declares.
+            is_after_cohort = self.has_definition(COHORT_NAME) and name.lower() != COHORT_NAME
+            if is_after_cohort and self._is_declared(name):
+                raise InvalidRequest(
+                    f"{name!r} is both a definition and a column or an event table, so only "
+                    f"{COHORT_NAME!r} and earlier definitions can use it; rename the definition"
+                )
             return self._definitions[name.lower()]
         if table := self.graph.schema.find_table(name):
             return self.graph.add_node(ops.Table(table.name))
         if patients.has_column(name) or name.lower() == patients.key.lower():
+            if field := self._find_event_field(name):
+                self._ambiguous_fields[name] = field
             return self.graph.add_node(ops.PatientColumn(patients.get_column(name).name))
         raise InvalidRequest(self._describe_unknown_name(name))
 
-    def _describe_unknown_name(self, name: str) -> str:
+    def _find_event_field(self, name: str) -> str | None:
+        """Return the quoted "alias.name" of the innermost alias whose events have that column."""
         for alias, events in self._aliases:
-            if name.lower() == alias.lower():
-                return f"alias {quote_input(name)} needs a column, such as .start"
             if _spell_column(events, name) in events.events_type.columns:
-                return f"{name!r} is a column of the events; write {quote_input(f'{alias}.{name}')}"
+                return quote_input(f"{alias}.{name}")
+        return None
+
+    def _describe_unknown_name(self, name: str) -> str:
+        if any(name.lower() == alias.lower() for alias, _ in self._aliases):
+            return f"alias {quote_input(name)} needs a column, such as .start"
+        if field := self._find_event_field(name):
+            return f"{name!r} is a column of the events; write {field}"
         if name.lower() in self._definition_names:
             return f"{name!r} is not defined yet; a definition can use only earlier ones"
         if self.resolver.has_set(name):

@@ -47,10 +47,13 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
             or use_counts[node] > 1
             or depths[node] >= _MAX_INLINED_DEPTH
         )
+        is_ambiguous = isinstance(node.operation, ops.PatientColumn) and schema.is_event_column(
+            node.operation.name
+        )
         if isinstance(node.operation, ops.CodeSet):
             name = names[node] = f"set{len(form.code_sets) + 1}"
             form.code_sets[name] = _render_set(node.operation.expression) | {"allow_unknown": True}
-        elif node.operands and not node.fields and needs_name:
+        elif is_ambiguous or (node.operands and not node.fields and needs_name):
             text = renderer.render_node(node)
             name = names[node] = next(free_names)
             form.definitions[name] = text

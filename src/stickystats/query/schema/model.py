@@ -87,6 +87,11 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         """Return the columns of the patients' table and of every event table."""
         return list(chain(self.columns, *(table.columns for table in self.tables)))
 
+    def is_event_column(self, name: str) -> bool:
+        """Return whether an alias of some table has a column `name`, in any case."""
+        names = [column.name.lower() for table in self.tables for column in table.columns]
+        return bool(names) and name.lower() in {"end", *self.get_period_columns(), *names}
+
     def find_table(self, name: str) -> EventTable | None:
         """Look up an event table, ignoring case."""
         return self._tables_by_name.get(name.lower())

@@ -44,16 +44,16 @@ def format_where(statistic: Statistic) -> str:
 
 def describe_statistic(statistic: Statistic) -> str:
     """Return a SQL-like description, such as "mean of bmi in [10, 80] by sex (rho=0.01)"."""
-    return join_description(*split_description(statistic))
+    [(readable, legend)] = make_readable([statistic])
+    return join_description(describe_readable(readable), legend)
 
 
 def join_description(text: str, legend: Sequence[str]) -> str:
     return f"{text} with {'; '.join(legend)}" if legend else text
 
 
-def split_description(statistic: Statistic) -> tuple[str, list[str]]:
-    """Return the description without its legend, and the legend as in `make_readable`."""
-    [(statistic, legend)] = make_readable([statistic])
+def describe_readable(statistic: Statistic) -> str:
+    """`statistic` is a result of `make_readable`."""
     parts: list[str] = [statistic.kind]
     if measure := statistic.measure:
         lower, upper = format_clamp(measure)
@@ -64,7 +64,7 @@ def split_description(statistic: Statistic) -> tuple[str, list[str]]:
         parts.append(f"where {format_where(statistic)}")
     output = "pooled, " if statistic.pooled else ""
     parts.append(f"({output}{format_cost(statistic.cost)})")
-    return " ".join(parts), legend
+    return " ".join(parts)
 
 
 def make_readable(statistics: Sequence[Statistic]) -> list[tuple[Statistic, list[str]]]:

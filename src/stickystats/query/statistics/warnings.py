@@ -9,11 +9,8 @@ from stickystats.query.canonical.predicate import FALSE
 from stickystats.query.events import operations as ops
 from stickystats.query.events.code_sets import SetWarning
 from stickystats.query.events.codec import decode_operations
-from stickystats.query.schema.code_systems import CODE_SYSTEMS
-from stickystats.query.schema.codes import DEFAULT_SYSTEMS
-from stickystats.query.schema.model import Column
 from stickystats.query.statistics.empty_cells import EmptyCellFinder
-from stickystats.query.statistics.model import Statistic, iterate_code_lists, list_cases
+from stickystats.query.statistics.model import Statistic, list_cases
 
 _MAX_SUMMARY_COUNT = 3
 _MAX_SUMMARY_LENGTH = 200
@@ -37,22 +34,6 @@ def iterate_warnings(statistic: Statistic, finder: EmptyCellFinder) -> Iterator[
         yield StatisticWarning(
             "matches_nobody", "a condition on events can match no event, given the schema's bounds"
         )
-    columns_by_code = {
-        code: column
-        for column, leaf in iterate_code_lists(statistic, finder.schema)
-        for code in leaf.codes
-    }
-    parent_codes = (
-        code
-        for code in sorted(columns_by_code, key=len)  # The shortest is the likeliest prefix.
-        if _can_have_subdivisions(columns_by_code[code], code)
-    )
-    if code := next(parent_codes, None):
-        yield StatisticWarning(
-            "exact_code",
-            f"{code!r} matches only that exact code; to match every code that starts with it, "
-            f"write {code + '*'!r}",
-        )
 
 
 def iterate_set_warnings(warnings: Iterable[SetWarning]) -> Iterator[StatisticWarning]:
@@ -69,9 +50,12 @@ def iterate_set_warnings(warnings: Iterable[SetWarning]) -> Iterator[StatisticWa
             )
 
 
-def summarize_set_warnings(warnings: Iterable[SetWarning]) -> list[str]:
+def summarize_code_warnings(
+    set_warnings: Iterable[SetWarning], exact_code_warnings: Iterable[str]
+) -> list[str]:
     """Return a few short texts, which fit in a header."""
-    details = list(dict.fromkeys(item.detail for item in iterate_set_warnings(warnings)))
+    set_details = [item.detail for item in iterate_set_warnings(set_warnings)]
+    details = list(dict.fromkeys([*set_details, *filter(None, exact_code_warnings)]))
     texts = [
         shorten(text[: 2 * _MAX_SUMMARY_LENGTH], _MAX_SUMMARY_LENGTH)
         for text in details[:_MAX_SUMMARY_COUNT]
@@ -86,14 +70,4 @@ def _has_empty_selection(graph: bytes) -> bool:
     return any(
         isinstance(operation, ops.Filter) and nodes[operands[1]][0] == ops.Scalar("boolean", 0)
         for operation, operands in nodes
-    )
-
-
-def _can_have_subdivisions(column: Column, code: str) -> bool:
-    """A pattern does not say whether its codes have a hierarchy, so only ICD-10 and ATC count."""
-    systems = [CODE_SYSTEMS[column.system]] if column.system else DEFAULT_SYSTEMS
-    return any(
-        system.has_prefixes and system.normalize(code + character, is_prefix=True)
-        for system in systems
-        for character in "0A"
     )

@@ -152,22 +152,27 @@ export class CodeSetEditor {
   /** Returns the text that reports the change. */
   async addConcept(concept, isExcluded) {
     if (concept.savedSet) return this.#addSavedSet(concept.savedSet);
-    // OMOP records hold standard concepts, so another one is replaced with those that it maps to.
-    const needsMapping = concept.system === "omop" && !concept.is_standard && this.#target.getTable;
+    // OMOP records hold standard concepts. A classification concept has those as its descendants.
+    const isSource = concept.system === "omop" && !concept.is_standard && !concept.descendant_count;
+    const needsMapping = isSource && this.#target.getTable;
     const mapped = needsMapping ? await fetchRelated(this.#scope, concept, "maps_to") : [];
-    const concepts = mapped.length ? mapped : [concept];
-    const table = concept.name && this.#canChangeTable() && this.#selectTable(concepts[0]);
-    if (table) this.#target.setTable(table);
-    for (const item of concepts) {
-      this.#items = this.#items.filter(({ code }) => code !== item.code);
-      const isKnown = Boolean(item.name);
-      this.#items.push({ code: item.code, isExcluded, hasDescendants: isKnown, concept: item });
+    if (mapped.length > 1) {
+      return (
+        `Not ${isExcluded ? "left out" : "added"}: records store ${concept.name} as ` +
+        `${mapped.map(({ name }) => name).join(" and ")} together, and each alone has other ` +
+        "patients too. Search for each, and require them in separate criteria."
+      );
     }
+    const item = mapped[0] ?? concept;
+    const table = concept.name && this.#canChangeTable() && this.#selectTable(item);
+    if (table) this.#target.setTable(table);
+    this.#items = this.#items.filter(({ code }) => code !== item.code);
+    const isKnown = Boolean(item.name);
+    this.#items.push({ code: item.code, isExcluded, hasDescendants: isKnown, concept: item });
     this.#renderItems();
     reportEdit(this.#list);
-    const names = concepts.map(({ name, code }) => name ?? code).join(" and ");
     const origin = mapped.length ? `, which is how records store ${concept.name}` : "";
-    return `${isExcluded ? "Left out" : "Added"} ${names}${origin}.`;
+    return `${isExcluded ? "Left out" : "Added"} ${item.name ?? item.code}${origin}.`;
   }
 
   #canChangeTable() {

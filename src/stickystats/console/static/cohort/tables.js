@@ -1,5 +1,6 @@
 // The tables of an analysis, as `POST /v1/releases/ID/cohort-tables` returns them.
 
+import { renderNote } from "../request/estimate.js";
 import { createButton, createElement, createHint, downloadFile } from "../ui/dom.js";
 import { formatNumber } from "../ui/format.js";
 import { createNumberColumn, createTable } from "../ui/tables.js";
@@ -57,6 +58,7 @@ export function renderTables(tables, analysis) {
         createElement("h4", {}, table.title),
         createButton("Download CSV", downloadCsv, "quiet"),
       ),
+      table.missing_sites.length > 0 && renderNote(`Missing sites: ${table.missing_sites.join(", ")}`),
       analysis === "survival" && renderCurves(table),
       renderValues(table, analysis),
       createElement("div", {}, table.notes.map((text) => createHint(text))),

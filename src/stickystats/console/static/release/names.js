@@ -18,28 +18,33 @@ export function renderLegend({ legend }) {
   return legend && createElement("pre.legend", attributes, legend.join("\n"));
 }
 
-/** Returns the names of query/statistics/naming.py, by digest. */
-export function getDerivedNames(definition) {
+/** Returns the names of query/statistics/naming.py, by digest, for all of a release's statistics. */
+export function getDerivedNames(statistics) {
   const names = new Map();
-  if (!definition.events) return names;
-  const definitionText = JSON.stringify(definition);
-  const { inputs, graph, types } = definition.events;
-  const usedNames = [...inputs, ...definitionText.match(/(?<="column":")[^"]*/g)];
+  const definitions = statistics.map(({ definition }) => definition);
+  if (!definitions.some(({ events }) => events)) return names;
+  const texts = definitions.map((definition) => JSON.stringify(definition));
+  const usedNames = [
+    ...definitions.flatMap(({ events }) => events?.inputs ?? []),
+    ...texts.flatMap((text) => text.match(/(?<="column":")[^"]*/g) ?? []),
+  ];
   const isUsed = (name) => usedNames.some((usedName) => usedName.toLowerCase() === name);
   const counts = { condition: 0, value: 0 };
-  for (const [index, digest] of [...new Set(definitionText.match(COLUMN))].sort().entries()) {
-    const prefix = types[graph.outputs[index]] === "boolean" ? "condition" : "value";
-    do counts[prefix]++;
-    while (isUsed(prefix + counts[prefix]));
-    names.set(digest, prefix + counts[prefix]);
-  }
+  definitions.forEach(({ events }, statisticIndex) => {
+    for (const [index, digest] of [...new Set(texts[statisticIndex].match(COLUMN))].sort().entries()) {
+      if (names.has(digest)) continue;
+      const prefix = events.types[events.graph.outputs[index]] === "boolean" ? "condition" : "value";
+      do counts[prefix]++;
+      while (isUsed(prefix + counts[prefix]));
+      names.set(digest, prefix + counts[prefix]);
+    }
+  });
   return names;
 }
 
 /** Returns `result` with readable names in its axes. */
-export function nameDerivedColumns(result) {
+export function nameDerivedColumns(result, names) {
   if (!result.definition.events) return result;
-  const names = getDerivedNames(result.definition);
   const renameInCase = (label) =>
     label?.replace(QUOTED_NAME, (text, digest) => names.get(digest) ?? text) ?? null;
   const axes = result.axes.map(({ column, labels }) => ({

@@ -21,7 +21,7 @@ import { formatCount, formatId } from "../ui/format.js";
 import { createAttritionCsv, hasAttrition } from "./attrition.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
-import { nameDerivedColumns, removeLegend, renderLegend } from "./names.js";
+import { getDerivedNames, nameDerivedColumns, removeLegend, renderLegend } from "./names.js";
 import { findReleaseId, waitForDocument } from "./pending.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { createRefinement } from "./refinement.js";
@@ -31,12 +31,12 @@ import { verifyDocument } from "./verification.js";
 
 const REFUSED_STATUS = 409;
 
-function renderResult(release, index, summary, { dataset, signal }) {
+function renderResult(release, index, summary, names, { dataset, signal }) {
   const { description, title, legend } = summary;
-  const result = { ...nameDerivedColumns(release.statistics[index]), legend };
+  const result = { ...nameDerivedColumns(release.statistics[index], names), legend };
   const { definition } = result;
   const { columns } = dataset.schema;
-  const gaps = listEdgeGaps(definition, columns);
+  const gaps = listEdgeGaps(definition, columns, names);
   const clampNote = definition.column && describeClamp(definition.lower, definition.upper);
   const source = {
     result,
@@ -173,8 +173,9 @@ export async function showRelease(container, context) {
     const text = "Signatures are not verified: that needs HTTPS and a browser with Ed25519.";
     verdict = createElement("p.notice.warning", {}, text);
   }
+  const names = getDerivedNames(release.statistics);
   const results = entry.statistics.map((summary, index) =>
-    renderResult(release, index, summary, context),
+    renderResult(release, index, summary, names, context),
   );
   const notices = missingSites
     ? [createElement("p.notice.warning", {}, `Missing sites: ${missingSites}`)]

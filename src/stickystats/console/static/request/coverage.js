@@ -1,7 +1,5 @@
 // The rows that a canonical definition leaves out of its cells, or keeps because of a null.
 
-import { getDerivedNames } from "../release/names.js";
-
 const getLeaves = (node) => (node.column ? [node] : (node.and ?? node.or ?? []).flatMap(getLeaves));
 
 /** `testLeaf` evaluates the leaves on `column`. Every other leaf has the value `otherValue`. */
@@ -42,9 +40,8 @@ function describeDerivedGaps({ type, edges }, name) {
 }
 
 /** Returns a sentence for each axis whose edges or codes omit rows that the filter can select. */
-export function listEdgeGaps(definition, columns) {
+export function listEdgeGaps(definition, columns, names) {
   const { by = [], where = true } = definition;
-  const names = getDerivedNames(definition);
   const describeGaps = (axis) =>
     names.has(axis.column)
       ? describeDerivedGaps(axis, names.get(axis.column))

@@ -1,6 +1,7 @@
 // The form of one dataset's request, with an estimate that follows every edit.
 
 import { retryCall, waitForDelay } from "../api/calls.js";
+import { getDerivedNames } from "../release/names.js";
 import { createCard, createElement, createError, createHint, setChildren } from "../ui/dom.js";
 import {
   clearFieldErrors,
@@ -173,10 +174,11 @@ export class RequestEditor {
   #showEstimate(estimate, body) {
     const { columns } = this.#context.dataset.schema;
     clearFieldErrors(this.element);
+    const names = getDerivedNames(estimate.statistics);
     this.#statistics.forms.forEach((form, index) =>
       setChildren(
         form.forecast,
-        renderForecast(estimate.statistics[index], body.statistics[index], columns),
+        renderForecast(estimate.statistics[index], body.statistics[index], names, columns),
       ),
     );
     const refusals = estimate.refusals.filter(({ detail }) => !/requires a purpose/.test(detail));

@@ -75,13 +75,13 @@ function describeMargin({ definition, margin, site_margin }, rowCount) {
 export const renderNote = (text) => createElement("p.notice.warning", {}, text);
 
 /** `forecast` is an entry of an estimate's `statistics`, and `statistic` that of the request. */
-export function renderForecast(forecast, statistic, columns = {}) {
+export function renderForecast(forecast, statistic, names, columns = {}) {
   const unit = "rho" in forecast ? "rho" : "epsilon";
   const cost = `${unit} ${forecast[unit]} · ${formatCount(forecast.cell_count, "cell")}`;
   return [
     createHint("Understood as ", createElement("code", {}, forecast.description)),
     forecast.warnings.map(({ detail }) => renderNote(formatSentence(detail))),
-    listEdgeGaps(forecast.definition, columns).map(renderNote),
+    listEdgeGaps(forecast.definition, columns, names).map(renderNote),
     listNullEffects(forecast.definition, columns).map((effects, index) =>
       effects.map(({ isKept, text }) =>
         (isKept ? renderNote : createHint)(`Step ${index + 1} ${text}`),

@@ -57,13 +57,15 @@ class CohortDesignHandlers:
         release_id = request.match_info["id"]
         number = get_saved_release(machine.archive, release_id).number
         entry = machine.archive.get_catalogue_entry(number)
-        # The labels, steps and characteristics of a design depend on the schema.
-        version = min(list_schema_versions(machine.archive, entry))
+        # The labels, steps and characteristics of a design depend on the schema. A drop can lower
+        # the version, so this is the first one and not the least.
+        version = list_schema_versions(machine.archive, entry)[0]
         schema = get_request_schema(machine.state.datasets[entry.dataset].schemas, version)
         document = self._read_document(bytes.fromhex(release_id))
         job = partial(
             derive_tables,
             *(bytes(fields.design), fields.analysis, document, schema, self._get_vocabulary),
+            machine.registry.list_missing_sites(entry.network_snapshot_id),
         )
         tables = await self._queues.run_job(caller.name, len(request.body) + len(document), job)
         return create_json_response(bodies.CohortTables(tables=tables))

@@ -60,6 +60,7 @@ from stickystats.query.identity import get_release_id
 from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.schema.model import decode_cached_schema, decode_schema
 from stickystats.query.statistics.codec import has_events
+from stickystats.query.statistics.warnings import StatisticWarning
 
 
 @lru_cache(maxsize=16)
@@ -279,6 +280,9 @@ class EstimateHandlers:
             )
             site_refusals = await self._find_site_refusals(command, canonical, network_id)
             machine = self._backend.machine
+            if missing_sites := machine.registry.list_missing_sites(network_id):
+                detail = f"the release lacks the dropped sites: {', '.join(missing_sites)}"
+                forecasts[0].warnings.append(StatisticWarning("missing_sites", detail))
             if not machine.admission.checks.is_stale(
                 command, machine.admission.checks.resolve_network(command)
             ):

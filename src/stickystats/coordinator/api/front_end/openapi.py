@@ -62,7 +62,7 @@ _AXIS_INDEXES = {
     "schema": STRING,
 }
 _CODE_WARNINGS = {
-    "description": "JSON: a text for each of the first sets whose `allow_unknown` had an effect.",
+    "description": "JSON: the estimate's first warnings about codes.",
     "required": False,
     "schema": STRING,
 }
