@@ -1,6 +1,7 @@
 """Selects among forms of a request that all answer it, so that the sites' draws are used again."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice, product
 
@@ -19,10 +20,39 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.request_parts import QuotaReservation
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_release_id
 from stickystats.query.statistics.restriction import restrict_definitions
 
 MAX_SEARCHED_COMBINATIONS = 256  # Each costs a hash of the statistic ids and one record's lookup.
+
+
+async def resolve_site_counts(
+    site_counts: Sequence[int], parse_body: Callable[[int], Awaitable[ParsedBody]]
+) -> dict[int, ParsedBody]:
+    """Return the form for each of `site_counts` that has one, in their order.
+
+    Costs rise with the count on a coarse grid, so a bisection skips the counts between equal costs.
+    """
+    counts, forms = sorted(site_counts), {}
+
+    async def add_form(site_count: int) -> None:
+        with suppress(InvalidRequest):  # No cost gives that many sites the margin.
+            forms[site_count] = await parse_body(site_count)
+
+    for site_count in {counts[0], counts[-1]}:
+        await add_form(site_count)
+    ranges = [counts]
+    while ranges:
+        if len(items := ranges.pop()) < 3:
+            continue
+        low, high, middle = forms.get(items[0]), forms.get(items[-1]), len(items) // 2
+        if low and high and low.canonical.costs == high.canonical.costs:
+            forms |= dict.fromkeys(items[1:-1], low)
+        else:
+            await add_form(items[middle])
+            ranges += [items[: middle + 1], items[middle:]]
+    return {count: forms[count] for count in site_counts if count in forms}
 
 
 def find_repeated_form(

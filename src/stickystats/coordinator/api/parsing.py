@@ -20,6 +20,7 @@ from stickystats.coordinator.api.cheapest_forms import (
     find_repeated_form,
     get_release_order,
     merge_forms,
+    resolve_site_counts,
 )
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
@@ -39,7 +40,10 @@ from stickystats.coordinator.state.archive import (
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.model import Refused, get_source_digest
-from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
+from stickystats.coordinator.state.registry.returning_rosters import (
+    is_newer_than_active,
+    list_equivalent_networks,
+)
 from stickystats.coordinator.state.registry.site_counts import list_site_counts
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import InvalidRequest, TooLarge, quote_input
@@ -121,10 +125,15 @@ class BodyParser:
                     # Another body can later save a sufficient release on any of these.
                     target_id = follow_source(machine.archive, release_id, command.source_digest)
                     repeats[get_release_order(machine, target_id)] = command, parsed
-        if not repeats:
-            return await build_with_pin(selected_id)
-        command, request.selected_body = repeats[min(repeats)]
-        return command, request.selected_body
+        if repeats:
+            command, request.selected_body = repeats[min(repeats)]
+            return command, request.selected_body
+        command, parsed = await build_with_pin(selected_id)
+        if parsed.is_pooled and pinned_id and selected_id != pinned_id:
+            machine = self._backend.machine
+            if is_newer_than_active(machine.archive, machine.state.datasets[name], pinned_id):
+                return await build_with_pin(pinned_id)  # Admission refuses it.
+        return command, parsed
 
     def _is_repeat(self, command: Admit, release_id: bytes, pinned_id: bytes | None) -> bool:
         """A redirect leads to fewer sites, so only a pin from before that drop follows it."""
@@ -262,23 +271,24 @@ class BodyParser:
         parse_body: Callable[[None, int], Awaitable[ParsedBody]],
     ) -> ParsedBody:
         """Select the order of each statistic's axes, and the site count of its margin."""
-        analyst, forms = target.analyst, {}
+        analyst, own_count = target.analyst, parsed.pooling.site_count
         if parsed.is_pooled or not parsed.canonical.has_margin:
-            site_counts = [parsed.pooling.site_count]
-        for site_count in site_counts:
-            form = parsed
-            if site_count != parsed.pooling.site_count:
-                try:
-                    form = parsed.replace_canonical((await parse_body(None, site_count)).canonical)
-                except InvalidRequest:
-                    continue  # No cost gives that many sites the margin.
-            form = await self._axis_orders.select_form(analyst, form, network_id)
-            if site_count != parsed.pooling.site_count:
-                counts = (site_count,) * len(form.canonical.definitions)
-                form = replace(form, margin_site_counts=counts)
-            forms[site_count] = form
-        unmixed_forms = list(forms.values())
-        if len(forms) == 1:
+            return await self._axis_orders.select_form(analyst, parsed, network_id)
+
+        async def parse_for_count(site_count: int) -> ParsedBody:
+            if site_count == own_count:
+                return parsed
+            return parsed.replace_canonical((await parse_body(None, site_count)).canonical)
+
+        forms, forms_by_costs = {}, {}
+        for site_count, form in (await resolve_site_counts(site_counts, parse_for_count)).items():
+            if (costs := form.canonical.costs) not in forms_by_costs:
+                form = await self._axis_orders.select_form(analyst, form, network_id)
+                if site_count != own_count:
+                    form = replace(form, margin_site_counts=(site_count,) * len(costs))
+                forms_by_costs[costs] = form
+            forms[site_count] = forms_by_costs[costs]
+        if len(unmixed_forms := list(forms_by_costs.values())) == 1:
             return unmixed_forms[0]
         source_digest = get_source_digest(parsed.canonical.source)
         cheapest = await self._combiner.list_combinations(analyst, unmixed_forms, network_id)

@@ -1,10 +1,15 @@
 """A pinned repeat of a margin that was pending at a drop, after a restore and a repair."""
 
+import asyncio
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
+from stickystats.coordinator.api.cheapest_forms import resolve_site_counts
 from stickystats.coordinator.recovery.repair import entries
 from stickystats.protocol.messages import Commit
+from stickystats.query.errors import InvalidRequest
 from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
 from tests.simulation import direct
 from tests.simulation.fixtures import DATASET, Table, create_roster
@@ -93,6 +98,35 @@ def test_repeat_finds_a_release_whose_sites_were_all_restored():
     coordinator.change_roster(*SITES[:2])
     release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
     assert (release_id, coordinator.get_site_accounts()) == (expected_id, expected_accounts)
+
+
+def test_margin_stays_free_through_five_separate_drops(monkeypatch):
+    monkeypatch.setattr(direct, "SITE_NAMES", SITES)
+    monkeypatch.setattr(direct, "ROSTER", create_roster(SITES))
+    coordinator = RestorableCoordinator("rho")
+    body = BODY | {"statistics": [{"kind": "count", "margin": 200}]}
+    coordinator.apply_command(build_admit_command(coordinator, body))
+    expected_accounts = coordinator.get_site_accounts()
+    for site_count in range(6, 1, -1):
+        coordinator.change_roster(*SITES[:site_count])
+    coordinator.apply_command(build_admit_command(coordinator, body))
+    assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_bisection_parses_few_of_many_site_counts():
+    counts, parsed_counts = list(range(1000, 0, -1)), []
+
+    async def parse_body(site_count):
+        parsed_counts.append(site_count)
+        if site_count > 990:
+            raise InvalidRequest("the margin is too small")
+        return SimpleNamespace(canonical=SimpleNamespace(costs=site_count // 300))
+
+    forms = asyncio.run(resolve_site_counts(counts, parse_body))
+    assert [(count, form.canonical.costs) for count, form in forms.items()] == [
+        (count, count // 300) for count in counts[10:]
+    ]
+    assert len(parsed_counts) < 60
 
 
 def test_repeat_ignores_a_recovered_release_with_the_cost_for_the_smaller_roster():

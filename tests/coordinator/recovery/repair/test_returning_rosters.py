@@ -106,3 +106,32 @@ def test_pin_from_before_a_rotation_and_a_drop_moves_to_the_returning_roster(coo
     )
     assert document["roster"] == coordinator.dataset.roster_id.hex()
     assert [site["snapshot"] for site in document["sites"]] == ["s0"] * 3
+
+
+@pytest.fixture
+def lost_pin(coordinator):
+    """A network snapshot with a release, whose drop and return a rollback has lost."""
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 2)
+        activate_roster(coordinator, 3)
+        request_release(coordinator)
+        network_id = coordinator.dataset.network_snapshot_id
+    return network_id.hex()
+
+
+@pytest.fixture
+def pooled_outcome(coordinator, lost_pin):
+    body = BODY | {"snapshot": lost_pin, "output": "pooled"}
+    return coordinator.submit(build_admit_command(coordinator, body))
+
+
+def test_pooled_pin_does_not_move_to_an_older_roster(coordinator, lost_pin, pooled_outcome):
+    """A site that was rolled back too can hide a release on the pin, which would be drawn again."""
+    assert pooled_outcome.refusal.code == "snapshot_retired"
+    statistics = [{"kind": "count", "rho": "0.01"}]
+    request_release(coordinator, BODY | {"snapshot": lost_pin, "statistics": statistics})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair activates no roster")
+def test_pooled_pin_of_a_lost_roster_is_answered(pooled_outcome):
+    assert pooled_outcome.refusal is None

@@ -60,6 +60,7 @@ from stickystats.query.identity import get_release_id
 from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.schema.model import decode_cached_schema, decode_schema
 from stickystats.query.statistics.codec import has_events
+from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.query.statistics.warnings import StatisticWarning
 
 
@@ -135,7 +136,8 @@ def _find_policy_refusals(
 def _must_move_pin(machine: CoordinatorMachine, command: Admit, release_id: bytes) -> bool:
     """Return whether admission would move `command` to a returning roster's network snapshot."""
     checks, dataset = machine.admission.checks, machine.state.datasets[command.dataset]
-    equivalent = find_active_equivalent(machine.archive, dataset, checks.resolve_network(command))
+    network_id, is_pooled = checks.resolve_network(command), read_mechanism(command.definitions[0])
+    equivalent = find_active_equivalent(machine.archive, dataset, network_id, bool(is_pooled))
     return equivalent is not None and not checks.has_live_target(release_id, command)
 
 

@@ -41,6 +41,7 @@ from stickystats.coordinator.state.request_parts import QuotaReservation, Reques
 from stickystats.coordinator.state.transitions import Event, must_wait
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.identity import get_release_id, get_statistic_id
+from stickystats.query.statistics.pooled import read_mechanism
 
 
 class Admission:
@@ -241,7 +242,8 @@ class Admission:
 
     def _open_request(self, request: Request, command: Admit) -> None:
         dataset, network_id = self._state.datasets[request.dataset], request.network_snapshot_id
-        equivalent = find_active_equivalent(self._archive, dataset, network_id)
+        is_pooled = read_mechanism(request.definitions[0]) is not None
+        equivalent = find_active_equivalent(self._archive, dataset, network_id, is_pooled)
         if equivalent and not self.checks.find_bound_network(command):
             self._archive.put_network(*equivalent)
             raise Refused(STALE_SCHEMA, "the snapshot has moved to the returning roster")

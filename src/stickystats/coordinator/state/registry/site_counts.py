@@ -8,8 +8,6 @@ from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Dataset
 
-# Each costs a request with margins one more canonicalization.
-MAX_EARLIER_SITE_COUNTS = 4
 MAX_MIXED_COUNTS = 16  # Combinations per body and dataset. A change needs a new `rules_version`.
 
 
@@ -25,5 +23,5 @@ def list_site_counts(archive: Archive, dataset: Dataset, record: NetworkRecord) 
     """Return the count for a new statistic on the network snapshot, and then those of draws."""
     missing_count = len(dataset.missing_sites) if record.roster_id == dataset.roster_id else 0
     counts = [len(record.sites) + missing_count, record.context[1]]
-    counts += archive.list_earlier_site_counts(record.roster_id)[:MAX_EARLIER_SITE_COUNTS]
+    counts += archive.list_earlier_site_counts(record.roster_id)
     return list(dict.fromkeys(counts))
