@@ -16,6 +16,7 @@ from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.names import KEYWORDS, NAME
 from stickystats.query.schema.units import BOOLEAN_VALUES, parse_date, parse_number
 
+ENTRY_ALIAS = "e"
 BIRTH_COLUMN_NAMES = ("birth_year", "year_of_birth", "birth_date", "date_of_birth")
 MAX_NAMED_CONCEPTS = 8
 
@@ -100,7 +101,7 @@ class CriterionTranslator:
             None,
         )
         self._find_concept = find_concept
-        self._patient_aliases: dict[str, str] = {}  # By column name.
+        self.patient_aliases: dict[str, str] = {}  # By the quoted name of a patients' column.
 
     def get_table(self, name: str) -> EventTable:
         if (table := self.schema.find_table(name)) is None:
@@ -116,21 +117,19 @@ class CriterionTranslator:
         self.code_sets[name] = code_set
         return name
 
-    def define_patient_aliases(self) -> dict[str, str]:
-        """Return a definition for each patients' column whose name events have too."""
-        names = [it.name for it in self.schema.columns if self.schema.is_event_column(it.name)]
-        self._patient_aliases = {name: f"cohort_column{i}" for i, name in enumerate(names, 1)}
-        return {alias: quote_name(name) for name, alias in self._patient_aliases.items()}
-
-    def _format_patient_column(self, name: str) -> str:
-        return self._patient_aliases.get(name) or quote_name(name)
+    def _format_patient_column(self, name: str, entry: str) -> str:
+        """Inside the WHERE of `ENTRY_ALIAS`, a name that events have too would be ambiguous."""
+        text, aliases = quote_name(name), self.patient_aliases
+        if entry != ENTRY_ALIAS or not self.schema.is_event_column(name):
+            return text
+        return aliases.setdefault(text, f"cohort_column{len(aliases) + 1}")
 
     def translate_age(self, entry: str) -> str:
         """`entry` is the alias or the definition of the entry event."""
         if (column := self.birth_column) is None:
             names = ", ".join(BIRTH_COLUMN_NAMES)
             raise InvalidRequest(f"an age needs one of the columns {names}")
-        name = self._format_patient_column(column.name)
+        name = self._format_patient_column(column.name, entry)
         year = f"year({name})" if column.type == "date" else name
         return f"year({entry}.start) - {year}"
 
@@ -158,7 +157,7 @@ class CriterionTranslator:
             case model.EventCriterion():
                 return self._translate_count(entry, criterion)
             case model.PatientCriterion():
-                return self._translate_filter("", self.schema.columns, criterion)
+                return self._translate_filter("", self.schema.columns, criterion, entry)
             case model.EntryCriterion():
                 clause = self._translate_filter(f"{entry}.", entry_columns, criterion)
                 return Clause(clause.expression, f"an entry record with {clause.text}")
@@ -184,14 +183,14 @@ class CriterionTranslator:
         )
 
     def _translate_filter(
-        self, prefix: str, columns: Sequence[Column], item: model.ColumnFilter
+        self, prefix: str, columns: Sequence[Column], item: model.ColumnFilter, entry: str = ""
     ) -> Clause:
         columns_by_name = {column.name: column for column in columns}
         if (column := columns_by_name.get(item.column)) is None:
             advice = suggest_name(item.column, columns_by_name)
             raise InvalidRequest(f"unknown column {quote_input(item.column)}; {advice}")
         name, label = column.name, format_name(column.name)
-        subject = prefix + quote_name(name) if prefix else self._format_patient_column(name)
+        subject = prefix + quote_name(name) if prefix else self._format_patient_column(name, entry)
         has_range = item.minimum is not None or item.maximum is not None
         if has_range + bool(item.values) + bool(item.code_set) > 1:
             raise InvalidRequest("a filter takes only one of a range, `values` and `code_set`")

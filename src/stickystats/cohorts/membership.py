@@ -9,6 +9,7 @@ from stickystats.atlas.cohort import import_cohort
 from stickystats.atlas.omop import CDM_TABLES
 from stickystats.cohorts import model
 from stickystats.cohorts.criteria import (
+    ENTRY_ALIAS,
     Clause,
     CriterionTranslator,
     format_count,
@@ -64,7 +65,6 @@ def _translate_entry(
         rules.append(Clause(f"e.start - e.period_start >= {days}", f"Keep only those who {rule}"))
     elif entry.prior_days:
         raise InvalidRequest("entry: `prior_days` needs a dataset with observation periods")
-    aliases = translator.define_patient_aliases()
     translate_group = partial(_translate_group, translator, columns)
     rules += [call_at(f"groups[{i}]", translate_group, group) for i, group in enumerate(groups)]
 
@@ -72,7 +72,8 @@ def _translate_entry(
         events, opening = f"first({events})", f"Patients enter at their first record {text}."
     else:
         opening = f"Patients enter at their earliest record {text} that passes every step below."
-    define = {**aliases, "cohort_step0": events}
+    define = {alias: text for text, alias in translator.patient_aliases.items()}
+    define["cohort_step0"] = events
     steps = [Clause("cohort_step0", f"Patients with a record {text}")]
     for index, rule_clause in enumerate(rules, start=1):
         name = f"cohort_step{index}"
@@ -90,7 +91,7 @@ def _translate_entry(
 def _translate_group(
     translator: CriterionTranslator, entry_columns: Sequence[Column], group: model.Group
 ) -> Clause:
-    translate_criterion = partial(translator.translate_criterion, "e", entry_columns)
+    translate_criterion = partial(translator.translate_criterion, ENTRY_ALIAS, entry_columns)
     clauses = [
         call_at(f"criteria[{index}]", translate_criterion, criterion)
         for index, criterion in enumerate(group.criteria)

@@ -83,6 +83,12 @@ def test_builder_reads_a_patients_column_that_the_entry_table_also_has():
     assert len(texts[0]) == len(texts[1])
 
 
+def test_design_keeps_its_text_form_after_an_unused_ambiguous_column():
+    design = decode_design(b'{"entry": {"table": "periods"}}')
+    studies = [Study(design, schema, lambda *_: None) for schema in (SCHEMA, add_column("value"))]
+    assert studies[0].membership.define == studies[1].membership.define
+
+
 def test_edge_that_an_equal_quotient_would_miss_is_refused():
     def define_axis(text, edge, **options):
         return get_definition(
