@@ -13,4 +13,4 @@ Found by an independent tester (a model). `ON mrn = coalesce(new_id, patient)` w
 **Undone, so this bug is open.** That fix let the key of a full join, `coalesce(v.patient, l.patient)`, match nothing in silence,
 as an independent tester (a model) showed. A refusal is better than a wrong count. The test is marked as expected to fail.
 
-**Since then,** [probes of the query](bug-sql-join-probes.md) decide these cases.
+**A later attempt,** [probing the query](bug-sql-join-probes.md), failed.

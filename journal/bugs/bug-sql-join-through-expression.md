@@ -14,4 +14,4 @@ expose. `test_join_of_two_formats_through_an_expression_is_refused_or_matches` n
 
 **Test.** `test_join_of_two_formats_is_refused`, with DuckDB 2.0.1.
 
-**Since then,** [probes of the query](bug-sql-join-probes.md) decide these cases.
+**A later attempt,** [probing the query](bug-sql-join-probes.md), failed.

@@ -31,7 +31,6 @@ _CREATED_NAME = re.compile(
 _RESULT_KEY = "#origins"  # Added to a traced subquery's node: the origins of each column.
 _Node = dict[str, Any]
 _Origins = tuple[ColumnName, ...]  # The identifiers whose values an expression has, unchanged.
-Comparison = tuple[_Origins, _Origins]
 
 
 class _Column(NamedTuple):
@@ -48,8 +47,8 @@ _Tables = Mapping[str, _Relation]
 
 def find_compared_identifiers(
     connection: duckdb.DuckDBPyConnection, sql: str, inputs: Sequence[Input]
-) -> list[Comparison]:
-    """Return the sides of `=`, `IN`, `USING` and `NATURAL JOIN`. A converted column is in none."""
+) -> list[tuple[ColumnName, ColumnName]]:
+    """Return the pairs in `=`, `IN`, `USING` and `NATURAL JOIN`. A converted column is in none."""
     input_tables = {item.view.lower(): _list_input_columns(item) for item in inputs}
     tables, tracer = dict(input_tables), _Tracer()
     for statement in connection.extract_statements(sql):
@@ -61,7 +60,7 @@ def find_compared_identifiers(
             if match := _CREATED_NAME.search(prefix):
                 aliases = [it.strip().strip('"') for it in (match[2] or "").split(",") if it]
                 tables[match[1].strip('"').lower()] = _rename_columns(columns, aliases)
-    return list(dict.fromkeys(tracer.pairs))
+    return tracer.pairs
 
 
 def _list_input_columns(item: Input) -> _Relation:
@@ -91,7 +90,7 @@ class _Tracer:
     """Resolves names by SQL's scoping rules, and records each comparison in `pairs`."""
 
     def __init__(self) -> None:
-        self.pairs: list[Comparison] = []
+        self.pairs: list[tuple[ColumnName, ColumnName]] = []
 
     def trace_query(self, node: _Node, scopes: _Scopes, tables: _Tables) -> _Relation:
         for item in node.get("cte_map", {}).get("map", ()):
@@ -190,7 +189,7 @@ class _Tracer:
 
     def _add_pairs(self, first: _Origins, second: _Origins) -> None:
         if set(first).isdisjoint(second):  # A union that is joined with itself can mix formats.
-            self.pairs.append((first, second))
+            self.pairs += [(left, right) for left in first for right in second]
 
 
 def _list_origins(node: _Node, scopes: _Scopes) -> list[_Origins]:

@@ -8,7 +8,6 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,8 +21,7 @@ from stickystats.ingest.sql import identifiers, views
 from stickystats.ingest.sql.constants import find_constant_errors
 from stickystats.ingest.sql.declarations import InputColumn, load_inputs
 from stickystats.ingest.sql.inputs import Input, open_declared_input, open_schema_input
-from stickystats.ingest.sql.join_probes import JoinProbes
-from stickystats.ingest.sql.joins import ColumnName, find_compared_identifiers
+from stickystats.ingest.sql.joins import find_compared_identifiers
 from stickystats.ingest.sql.staging import StagedInput, stage_inputs
 from stickystats.ingest.sql.tokens import load_query, quote_identifier
 from stickystats.ingest.values.arrays import is_text_type
@@ -95,14 +93,11 @@ class SqlSource(Source):
         `--null` may also name one of `other_headers`.
         """
         self.read_inputs()
+        if self._schema is not None:  # A draft validates later, with its schema.
+            self._check_constants(self._schema)
         with self._translate_errors():
-            if self._schema is not None:  # A draft validates later, with its schema.
-                self._check_constants(self._schema)
-                if not self._options.is_rebinding and (
-                    error := self._call_interruptibly(self._probes.describe_unmatched_join)
-                ):
-                    raise LoadError(f"--sql {self._sql_file}: {error}")
-            self._call_interruptibly(self._start_query)
+            self._create_views()
+            self._call_interruptibly(self._execute_statements)
         key = self._schema.key if self._schema and self._tables is None else None
         headers = [*self._list_input_headers(), *self.column_names, *other_headers]
         check_null_columns(self._options, headers, key)
@@ -121,9 +116,7 @@ class SqlSource(Source):
             connection.execute("SET max_temp_directory_size = ?", [f"{spill_bytes}B"])
             connection.execute("SET allowed_directories = ?", [[str(self._input_directory)]])
             connection.execute("SET enable_external_access = false; SET lock_configuration = true")
-            # Within a probe's transaction, DuckDB 1.5 would add a locked setting to a PIVOT.
-            self._statements = connection.extract_statements(self._query.sql)
-            self._call_interruptibly(self._check_values)
+            self._check_values()
 
     def _open_inputs(self) -> Iterator[Input]:
         names = self._query.names if self._tables is None else self._tables
@@ -155,17 +148,11 @@ class SqlSource(Source):
     def _check_values(self) -> None:
         inputs, key_name = self._staged_inputs, self._schema.key if self._schema else ""
         problems = [problem for staged in inputs for problem in staged.problems.values()]
-        comparisons = find_compared_identifiers(self._connection, self._query.sql, self._inputs)
-        build_probe = partial(self._build_query, skipped_type=duckdb.StatementType.TRANSACTION)
-        self._probes = JoinProbes(self._connection, inputs, build_probe, self._options.threads)
-        pairs = [
-            pair
-            for comparison in comparisons
-            if problems or not self._probes.is_mapped(comparison)
-            for pair in itertools.product(*comparison)
-        ]
+        pairs = find_compared_identifiers(self._connection, self._query.sql, self._inputs)
         problems += identifiers.find_format_problems(inputs, key_name, pairs, self._options)
-        problems += identifiers.find_reference_problems(self._connection, inputs)
+        problems += self._call_interruptibly(
+            lambda: list(identifiers.find_reference_problems(self._connection, inputs))
+        )
         if problems:
             raise InvalidSource(problems, (), self._describe_declarations())
 
@@ -177,11 +164,10 @@ class SqlSource(Source):
         if errors := list(find_constant_errors(query.constants, inputs, schema)):
             raise LoadError("\n".join(f"--sql {self._sql_file}, {error}" for error in errors))
 
-    def _create_views(self, templates: Mapping[ColumnName, str]) -> None:
+    def _create_views(self) -> None:
         for staged in self._staged_inputs:
             selections = ", ".join(
-                f"{self._format_selection(staged, column, templates)} "
-                f"AS {quote_identifier(column.name)}"
+                f"{self._format_selection(staged, column)} AS {quote_identifier(column.name)}"
                 for column in staged.input.table.columns
             )
             if selections:
@@ -190,13 +176,10 @@ class SqlSource(Source):
                     f"SELECT {selections} FROM {staged.scan}"
                 )
 
-    def _format_selection(
-        self, staged: StagedInput, column: InputColumn, templates: Mapping[ColumnName, str]
-    ) -> str:
+    def _format_selection(self, staged: StagedInput, column: InputColumn) -> str:
         """DuckDB evaluates `error` only if the query uses the column, also through `*`."""
         if column.undecided_reason is None:
-            template = templates.get((staged.input.table.name, column.name), "{}")
-            return template.format(staged.get_stored_name(column.name))
+            return staged.get_stored_name(column.name)
         message = duckdb.ConstantExpression(self._describe_undecided(staged.input, column))
         return f"error({message})::VARCHAR"
 
@@ -206,21 +189,13 @@ class SqlSource(Source):
             "--inputs file, replace its line with a choice that `schema draft --inputs` lists"
         )
 
-    def _build_query(
-        self, templates: Mapping[ColumnName, str], skipped_type: duckdb.StatementType | None = None
-    ) -> duckdb.DuckDBPyRelation:
-        """Implements QueryBuilder."""
-        self._create_views(templates)
-        statements = self._statements
+    def _execute_statements(self) -> None:
+        statements = self._connection.extract_statements(self._query.sql)
         if not statements or statements[-1].type != duckdb.StatementType.SELECT:
             raise LoadError(f"--sql {self._sql_file} must end with a SELECT statement")
         for statement in statements[:-1]:
-            if statement.type != skipped_type:
-                self._connection.execute(statement)
-        return self._connection.sql(statements[-1])
-
-    def _start_query(self) -> None:
-        result = self._build_query({})
+            self._connection.execute(statement)
+        result = self._connection.sql(statements[-1])
         self.column_names = result.columns
         self._reader: pa.RecordBatchReader = result.to_arrow_reader(FETCH_ROW_COUNT)
 

@@ -81,12 +81,6 @@ def find_format_problems(
     ]
 
 
-def select_pattern(arrays: Sequence[pa.Array], thread_count: int) -> str | None:
-    """Return the format of most keys of `arrays`, or None if there are no keys."""
-    sample = _sample_keys(arrays)
-    return _select_format(arrays, sample, thread_count)[0] if sample else None
-
-
 def infer_format(keys: pa.Array) -> tuple[str, list[str]] | None:
     """Return the format of most `keys`, and a sample of them. None if there are no keys."""
     sample = _sample_keys([keys])
