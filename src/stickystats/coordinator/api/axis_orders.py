@@ -13,7 +13,7 @@ from stickystats.coordinator.api.cheapest_forms import FormCombiner
 from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import ParsedBody
 from stickystats.coordinator.server.canonicalization import list_reordered_requests
-from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION
+from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION, has_event_restrictions
 from stickystats.query.events.vocabulary import VocabularySource
 from stickystats.query.statistics.axis_orders import has_several_cases_axes, has_variable_order
 from stickystats.query.statistics.restriction import get_extended_categories
@@ -47,7 +47,8 @@ class AxisOrderSelector:
         if not later_schemas and (version == 1 or not any(map(has_variable_order, definitions))):
             return [parsed]
         arguments = (schemas[:version], later_schemas, parsed.pooling, self._get_vocabulary)
-        job = partial(list_reordered_requests, parsed.canonical, *arguments)
+        restricts_events = has_event_restrictions(state.datasets[parsed.dataset].lineage)
+        job = partial(list_reordered_requests, parsed.canonical, *arguments, restricts_events)
         requests = await self._queues.run_job(analyst, sum(map(len, definitions)), job)
         if state.rules_version < 3:  # A replica of version 0.7.0 finds only the request's order.
             requests.sort(key=lambda request: request.definitions != definitions)

@@ -20,6 +20,7 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.request_parts import QuotaReservation
+from stickystats.query.canonical.form_version import has_event_restrictions
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.identity import get_release_id
 from stickystats.query.statistics.restriction import restrict_definitions
@@ -93,6 +94,17 @@ def merge_forms(sources: Sequence[ParsedBody]) -> ParsedBody:
     return merged
 
 
+def create_restriction_job(
+    machine: CoordinatorMachine, parsed: ParsedBody, older_schemas: dict[bytes, bytes]
+) -> partial[dict[bytes, tuple[bytes, ...]]]:
+    dataset = machine.state.datasets[parsed.dataset]
+    return partial(
+        restrict_definitions,
+        *(parsed.canonical.definitions, dataset.schemas[parsed.schema_version - 1], older_schemas),
+        restricts_events=has_event_restrictions(dataset.lineage),
+    )
+
+
 class FormCombiner:
     def __init__(self, backend: Backend, queues: AnalystQueues) -> None:
         self._backend = backend
@@ -135,9 +147,8 @@ class FormCombiner:
         """Count, for each statistic at `indexes`, the sites without a charge or reservation."""
         machine, definitions = self._backend.machine, parsed.canonical.definitions
         network = machine.archive.get_network(network_id)
-        schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
         older_schemas = list_older_schemas(machine.registry, network)
-        job = partial(restrict_definitions, definitions, schema, older_schemas)
+        job = create_restriction_job(machine, parsed, older_schemas)
         ids_by_schema = await self._queues.run_job(analyst, sum(map(len, definitions)), job)
         machine, costs = self._backend.machine, dict.fromkeys(parsed.canonical.statistic_ids, 1)
         restrictions = assign_restrictions(machine.registry, network, ids_by_schema)

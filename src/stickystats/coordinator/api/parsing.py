@@ -17,6 +17,7 @@ from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.cheapest_forms import (
     FormCombiner,
+    create_restriction_job,
     find_repeated_form,
     get_release_order,
     merge_forms,
@@ -53,7 +54,7 @@ from stickystats.query.request import Pooling, decode_request
 from stickystats.query.schema.code_declarations import get_request_schema
 from stickystats.query.statistics.codec import has_events
 from stickystats.query.statistics.pooled import PooledMechanism
-from stickystats.query.statistics.restriction import has_category, restrict_definitions
+from stickystats.query.statistics.restriction import has_category_test
 
 
 class _Target(msgspec.Struct):
@@ -315,15 +316,14 @@ class BodyParser:
         if (
             parsed.is_pooled
             or network.record.dataset != parsed.dataset
-            or not has_category(definitions)
+            or not has_category_test(definitions)
         ):
             return command
         if not (older_schemas := list_older_schemas(machine.registry, network)) or isinstance(
             machine.archive.get_release(parsed.get_release_id(network_id)), Saved
         ):
             return replace(command, older_schema_digests=())
-        schema = machine.state.datasets[parsed.dataset].schemas[parsed.schema_version - 1]
-        job = partial(restrict_definitions, definitions, schema, older_schemas)
+        job = create_restriction_job(machine, parsed, older_schemas)
         size_bytes = sum(map(len, definitions))
         bounded_job = partial(job, MAX_BOUNDED_STEPS // len(older_schemas))
         ids = await self._queues.run_job(caller.name, size_bytes, job, bounded_job=bounded_job)

@@ -123,9 +123,10 @@ def list_reordered_requests(
     later_schemas: Sequence[bytes],
     pooling: Pooling,
     get_vocabulary: VocabularySource,
+    restricts_events: bool,
 ) -> list[CanonicalRequest]:
     """Return `request` in each distinct order: of `list_axis_orders`, then of `later_schemas`."""
-    results, all_orders = [], list_axis_orders(request.definitions, schemas)
+    results, all_orders = [], list_axis_orders(request.definitions, schemas, restricts_events)
     for schema in later_schemas:
         with suppress(InvalidRequest):  # Then that version has no draw of the request.
             later = canonicalize_body(request.source, schema, pooling, get_vocabulary)

@@ -13,10 +13,18 @@ CURRENT_FORM_VERSION = 2
 
 # Lineages of version 1 are uniformly random, and have this prefix with probability 2**-96.
 _VERSION_2_PREFIX = b"stickyform/2"
+# Version 0.7.0 reads this as version 2, which gives the same definitions.
+_EVENT_RESTRICTION_PREFIX = _VERSION_2_PREFIX + b"+events/"
 
 
 def create_lineage(size_bytes: int) -> bytes:
-    return _VERSION_2_PREFIX + secrets.token_bytes(size_bytes - len(_VERSION_2_PREFIX))
+    prefix = _EVENT_RESTRICTION_PREFIX
+    return prefix + secrets.token_bytes(size_bytes - len(prefix))
+
+
+def has_event_restrictions(lineage: bytes) -> bool:
+    """An earlier lineage can have draws under the ids of unrestricted event forms."""
+    return lineage.startswith(_EVENT_RESTRICTION_PREFIX)
 
 
 def get_form_version(lineage: bytes) -> int:

@@ -140,12 +140,9 @@ def _get_type_size(node_type: NodeType) -> int:
 
 def _check_condition(operation: ops.ConditionOperation, operands: tuple[Node, ...]) -> None:
     match operation:
-        case ops.InRanges(ranges):
+        case ops.InRanges():
             column = require_type(operands[0], *ORDERED_TYPES, "boolean")
-            closed = [
-                (-ops.MAX_UNITS if low is None else low, ops.MAX_UNITS if high is None else high)
-                for low, high in ranges
-            ]
+            closed = operation.list_closed_ranges()
             if any(low > high for low, high in closed) or any(
                 second[0] <= first[1] + 1 for first, second in pairwise(closed)
             ):

@@ -205,6 +205,12 @@ class InRanges(_Operation, frozen=True, tag="in_ranges"):
     ranges: tuple[tuple[Units | None, Units | None], ...] = ()
     null: bool = False
 
+    def list_closed_ranges(self) -> list[tuple[int, int]]:
+        return [
+            (-MAX_UNITS if low is None else low, MAX_UNITS if high is None else high)
+            for low, high in self.ranges
+        ]
+
 
 class InValues(_Operation, frozen=True, tag="in_values"):
     """(category): the condition that it is one of the sorted `values`, or `null` for a null.

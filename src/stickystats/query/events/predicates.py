@@ -5,8 +5,7 @@ predicate. A patient's column keeps its name, so a condition without events keep
 `code` becomes a `codes` column that holds one code, or none for null.
 
 In a form, a category has one more value, which stands for those that a schema extension may append.
-So `x <> 'a'` keeps its form after an extension, and `query/statistics/restriction.py` need not
-rewrite forms.
+So `x <> 'a'` keeps its form after an extension. `x > 'a'` does not; see `restriction.py`.
 """
 
 from typing import NamedTuple

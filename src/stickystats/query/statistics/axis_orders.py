@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from stickystats.query.canonical.predicate import TRUE
 from stickystats.query.canonical.predicate_codec import encode_where
 from stickystats.query.errors import TooLarge
 from stickystats.query.schema.model import decode_cached_schema
@@ -18,7 +19,7 @@ from stickystats.query.statistics.restriction import (
     Restrictor,
     get_extended_categories,
     get_tested_categories,
-    has_category,
+    has_category_test,
 )
 
 AxisOrder = tuple[int, ...]  # The index in the canonical statistic of each axis.
@@ -36,11 +37,11 @@ def has_several_cases_axes(definition: bytes) -> bool:
 
 def has_variable_order(definition: bytes) -> bool:
     """A quick test, which is true for every definition with another order in an earlier version."""
-    return has_several_cases_axes(definition) and has_category([definition])
+    return has_several_cases_axes(definition) and has_category_test([definition])
 
 
 def list_axis_orders(
-    definitions: Sequence[bytes], schemas: Sequence[bytes]
+    definitions: Sequence[bytes], schemas: Sequence[bytes], restricts_events: bool
 ) -> list[list[AxisOrder]]:
     """Return, per version in `schemas`, the order of each of `definitions`.
 
@@ -49,16 +50,19 @@ def list_axis_orders(
     """
     statistics = list(map(decode_statistic, definitions))
     tested_names = [
-        get_tested_categories(item) if has_variable_order(item) else set() for item in definitions
+        get_tested_categories(item, restricts_events) if has_variable_order(item) else set()
+        for item in definitions
     ]
     results = [[tuple(range(len(statistic.axes))) for statistic in statistics]]
     for schema, next_schema in zip(schemas[-2::-1], schemas[:0:-1], strict=True):
-        restrictor, orders = Restrictor(decode_cached_schema(schema)), list(results[-1])
+        restrictor = Restrictor(decode_cached_schema(schema), restricts_events=restricts_events)
+        orders = list(results[-1])
         extended_names = get_extended_categories(schema, next_schema)
         for index, statistic in enumerate(statistics):
             if tested_names[index] & extended_names and restrictor.has_columns(statistic):
+                axes_only = replace(statistic, where=TRUE)
                 with suppress(TooLarge):  # No draw has a restriction that exceeds the limit.
-                    keys = [get_axis_key(restrictor.restrict_axis(it)) for it in statistic.axes]
+                    keys = list(map(get_axis_key, restrictor.restrict_statistic(axes_only).axes))
                     orders[index] = tuple(sorted(orders[index], key=keys.__getitem__))
         results.append(orders)
     return results[::-1]

@@ -18,7 +18,11 @@ from stickystats.protocol.policy import check_missing_inputs
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.query.canonical.form_version import ORIGINAL_FORM_VERSION, get_form_version
+from stickystats.query.canonical.form_version import (
+    ORIGINAL_FORM_VERSION,
+    get_form_version,
+    has_event_restrictions,
+)
 from stickystats.query.errors import InvalidRequest, TooLarge
 from stickystats.query.events.reads import Reads
 from stickystats.query.identity import (
@@ -148,7 +152,9 @@ class RequestValidator:
             for definition, restricted_id in zip(request.definitions, restricted_ids, strict=True)
             if restricted_id != get_statistic_id(definition)
         ]
-        check = partial(check_restricted_ids, schema, pairs)
+        check = partial(
+            check_restricted_ids, schema, pairs, has_event_restrictions(dataset.lineage)
+        )
         digest = sha256(get_schema_digest(schema) + b"".join(restricted_ids)).digest()
         statistics = [result.statistic for result in results]
         if refusal := self._checks.run_check(check, digest, request, statistics):

@@ -10,7 +10,7 @@ MAX_INLINE_DEFINITION_BYTES = 4096
 
 
 def check_restricted_ids(
-    schema: bytes, pairs: list[tuple[bytes, bytes]], is_inline: bool
+    schema: bytes, pairs: list[tuple[bytes, bytes]], restricts_events: bool, is_inline: bool
 ) -> Refusal | None:
     """Each of `pairs` is a definition and its restricted id.
 
@@ -20,7 +20,7 @@ def check_restricted_ids(
         size_bytes = sum(len(definition) for definition, _ in pairs)
         check_limit("the definitions' size in bytes", size_bytes, MAX_INLINE_DEFINITION_BYTES)
     max_step_count = MAX_INLINE_STEPS if is_inline else MAX_RESTRICTION_STEPS
-    restrictor = Restrictor(decode_cached_schema(schema), max_step_count)
+    restrictor = Restrictor(decode_cached_schema(schema), max_step_count, restricts_events)
     try:
         if all(restrictor.get_restricted_id(item) == expected_id for item, expected_id in pairs):
             return None

@@ -1,0 +1,24 @@
+# A new category value drew a statistic on events again
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After `stage` gained a value, an unrotated site drew and charged `t.stage >= 'II'` again. So it did for
+`sex IN ('female', 'male') OR n > 1`, after `sex` gained one.
+
+**Cause.** Event forms had no restriction, on the assumption that an extension does not change them. But an ordering
+comparison lists the declared values, and a filter that the patients' categories decide has no event form at all.
+
+**Fix.** One rule for every statistic: a site draws it in its canonical form under that site's schema.
+`query/events/restriction.py` removes the unknown values from a form, and simplifies the conditions above them again.
+The first version missed the older id for 5 of 2,091 random statistics whose form changed: the sign of a compared sum
+follows its operands' digests. With that factored again, it missed none of 6,870.
+
+**What stays open.** Only lineages that 0.8.0 creates have the rule. An earlier one can hold a draw under the unrestricted
+id, so restricting it would charge that draw again, and `bug-extension-redraws-filter.md` shows why a look-up of either id
+fails after restores. A strict expected failure shows it. By reading, in any lineage, two axes on events can change their
+order with their digests. That is corrected only for `cases` axes, so such a histogram can be drawn again.
+
+**Test.** `tests/query/events/test_restriction.py`, and `tests/coordinator/api/test_repeats_across_schemas.py`.
+
+**Cost.** While the sites' schemas differ, a new request that tests a category of events takes one more worker job. A site
+that still runs 0.7.0 refuses such a restriction, at no cost, in a dataset that 0.8.0 created.
