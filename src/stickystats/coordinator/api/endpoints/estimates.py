@@ -186,23 +186,24 @@ def create_estimate(
         admission.gate.check_dataset(command.dataset)  # The repair may still recover it.
     unpaid_costs: dict[bytes, int] = {}
     charged_ids: set[bytes] = set()
-    earlier = None
+    earlier, cost = None, 0
     try:
         request = admission.create_request(command, network_id)
     except Refused as error:
         refusals = [error.refusal]
     else:
         uncharged_ids = admission.ledger.list_uncharged_ids(request)
-        for statistic_id, cost in request.costs.items():
+        for statistic_id, statistic_cost in request.costs.items():
             if isinstance(release, Saved) or statistic_id not in uncharged_ids:
                 charged_ids.add(statistic_id)
             else:
-                unpaid_costs[statistic_id] = cost
+                unpaid_costs[statistic_id] = statistic_cost
         refusals = []
         if not isinstance(release, Saved):
             earlier = find_earlier_release(machine.state, machine.archive, request)
             earlier = select_newest_release(machine.archive, earlier, sufficient_digests)
             demand = admission.ledger.get_demand(request)
+            cost = demand.quota.get_maximum()  # Different sites can pay different statistics.
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
                 refusals += _find_admission_refusals(machine, command, request, demand)
@@ -215,7 +216,7 @@ def create_estimate(
         "saved": isinstance(release, Saved),
         "earlier": describe_earlier_release(earlier),
         "unit": machine.state.datasets[command.dataset].unit,
-        "cost": format_amount(sum(unpaid_costs.values())),
+        "cost": format_amount(cost),
         "statistics": [
             {
                 "definition": msgspec.Raw(definition),
