@@ -64,8 +64,9 @@ def test_repeat_that_was_canonicalized_during_the_sweep_is_stale_after_it():
     assert log.admit_count(MARGIN, key="key").release_id == log.get_final_release(old_id).release_id
 
 
-def test_request_under_an_older_schema_waits_for_the_sweep():
-    log = CoordinatorLog()
+@pytest.mark.parametrize("rules_version", [2, 3])
+def test_request_under_an_older_schema_waits_for_the_sweep(rules_version):
+    log = CoordinatorLog(rules_version)
     log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
     log.rotate_snapshot(SPARE_SITE, "s1", schema_version=2)
     log.change_roster(NEW_SITES)

@@ -130,6 +130,8 @@ class CallBuilder:
         record = self._archive.get_network(request.network_snapshot_id).record
         if record.missing_sites and record.context not in contexts:
             contexts = [*contexts, record.context]  # A repair cannot derive it from the roster.
+        if len(schemas) > 1 and self._state.rules_version >= 3:
+            contexts = [*contexts, (record.schema_version, messages.NETWORK_SCHEMA_MARKER)]
         decision = messages.Decision(
             request.analyst,
             self._machine.admission.ledger.payers.list_earlier_payers(request),

@@ -191,7 +191,7 @@ def describe_record(key: bytes, value: bytes) -> object:
 class Archive:
     def __init__(self, records: Records) -> None:
         self.records = self._records = records
-        # Both are immutable once written. A missing id raises `KeyError`, which is not cached.
+        # Only `set_schema_version` changes one. A missing id raises an uncached `KeyError`.
         self.get_roster = lru_cache(maxsize=64)(self._read_roster)
         self.get_network = lru_cache(maxsize=256)(self._read_network)
         # Every request asks for these; see `registry.returning_rosters`.
@@ -268,6 +268,13 @@ class Archive:
     def put_network(self, network_snapshot_id: bytes, record: NetworkRecord) -> None:
         if self.find_network(network_snapshot_id) is None:
             self._records.put(_NETWORK + network_snapshot_id, encode(record))
+
+    def set_schema_version(self, network_snapshot_id: bytes, version: int) -> None:
+        """Correct a network snapshot that was recorded again after a rollback."""
+        record = self.get_network(network_snapshot_id).record
+        record = msgspec.structs.replace(record, schema_version=version)
+        self._records.put(_NETWORK + network_snapshot_id, encode(record))
+        self.get_network.cache_clear()
 
     def put_partial_network(self, network_snapshot_id: bytes, sites: tuple[str, ...]) -> bytes:
         """Return the id of a network snapshot of `sites` alone, which only the ledger uses."""

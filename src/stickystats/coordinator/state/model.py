@@ -167,6 +167,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     # Dropped under a standing approval, and still in the roster that some steward approved.
     missing_sites: Since8[tuple[str, ...]] = ()
     revocation_sweeps: Since8[dict[str, Sweep]] = {}  # By analyst; see `admission.cancellation`.
+    min_schema_version: Since8[int] = 1  # Of a new current network snapshot. It never decreases.
 
     @property
     def accounts(self) -> dict[str, Account]:

@@ -109,6 +109,7 @@ class EarlierPayer(Message, frozen=True):
 
 # No attempt has this number. In a decision, it states that no superseded attempt was published.
 UNPUBLISHED_MARKER = 0
+NETWORK_SCHEMA_MARKER = 0  # No roster with a release has this site count.
 
 
 class Decision(Message, frozen=True):
@@ -117,6 +118,7 @@ class Decision(Message, frozen=True):
     payer: Name
     earlier_payers: tuple[EarlierPayer, ...] = ()
     # Each schema digest and site count from which the release kept its definitions through a drop.
+    # The count `NETWORK_SCHEMA_MARKER` instead names the schema of its network snapshot.
     inherited_contexts: tuple[tuple[Digest, Number], ...] = ()
     supersedes: tuple[Number, ...] = ()  # As in `ReleaseRequest`, and maybe `UNPUBLISHED_MARKER`.
     signature: ShortDigest = b""  # The coordinator's, also over attempt number and release id.

@@ -183,6 +183,9 @@ def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
             coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
             coordinator.approve_offers()
         release_id = coordinator.machine.get_release(old_id).release_id
-        assert coordinator.machine.admission.checks.is_inherited(release_id, (2, 3))
+        network_id = coordinator.dataset.network_snapshot_id
+        assert coordinator.machine.archive.get_network(network_id).record.schema_version == 2
+        assert (document := coordinator.read_document(release_id))
     finish_repair(coordinator)
-    assert coordinator.machine.admission.checks.is_inherited(release_id, (2, 3))
+    assert coordinator.machine.archive.get_network(network_id).record.schema_version == 2
+    assert coordinator.read_document(release_id) == document

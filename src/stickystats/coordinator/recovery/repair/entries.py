@@ -13,10 +13,10 @@ from stickystats.coordinator.state.commands import (
 )
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
-from stickystats.coordinator.state.registry.schemas import get_schema_versions
+from stickystats.coordinator.state.registry.schemas import find_schema_version, get_schema_versions
 from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
 from stickystats.privacy.amounts import parse_amount
-from stickystats.protocol.messages import Refusal
+from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, Refusal
 from stickystats.query.identity import get_statistic_id, hash_fields
 
 
@@ -58,6 +58,7 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         request = _create_request(release)
         if isinstance(machine.archive.get_release(request.release_id), Saved):
             continue
+        _recover_schema_version(machine, release)
         if release.document:
             _record_inherited_contexts(machine, release)
             _withdraw_superseded_requests(machine, release)
@@ -115,14 +116,40 @@ def _create_partial_network(state: CoordinatorState, release: CopiedRelease) -> 
     return NetworkRecord("", roster_id, 0, tuple(snapshots), tuple(snapshots.values()), ())
 
 
+def _recover_schema_version(machine: CoordinatorMachine, release: CopiedRelease) -> None:
+    """The members' snapshots do not show a version that a network snapshot has kept."""
+    dataset = machine.state.datasets[release.dataset]
+    network = machine.archive.find_network(release.network_snapshot_id)
+    recorded_version = network.record.schema_version if network else 1
+    for digest, count in release.decision.inherited_contexts:
+        if count == NETWORK_SCHEMA_MARKER and (
+            version := find_schema_version(dataset, digest, recorded_version)
+        ):
+            dataset.min_schema_version = max(dataset.min_schema_version, version)
+            if network is None or version == recorded_version:
+                continue
+            if dataset.is_open and network.record.roster_id == dataset.roster_id:
+                # Newer releases can have `recorded_version`.
+                _add_contexts(machine, release, [(version, network.record.context[1])])
+            else:
+                machine.archive.set_schema_version(release.network_snapshot_id, version)
+
+
 def _record_inherited_contexts(machine: CoordinatorMachine, release: CopiedRelease) -> None:
     """Let a repeat find a release that kept a larger roster's costs or schema through a drop."""
-    if inherited := release.decision.inherited_contexts:
+    inherited = release.decision.inherited_contexts
+    if inherited := tuple(item for item in inherited if item[1] != NETWORK_SCHEMA_MARKER):
         dataset = machine.state.datasets[release.dataset]
         versions = get_schema_versions(dataset)
         contexts = [
             (versions.get(digest, len(dataset.schemas)), count) for digest, count in inherited
         ]
-        dataset.inherited_release_count += 1
-        for identifier in (release.network_snapshot_id, release.origin.release_id):
-            machine.archive.add_inherited_contexts(identifier, contexts)
+        _add_contexts(machine, release, contexts)
+
+
+def _add_contexts(
+    machine: CoordinatorMachine, release: CopiedRelease, contexts: list[tuple[int, int]]
+) -> None:
+    machine.state.datasets[release.dataset].inherited_release_count += 1
+    for identifier in (release.network_snapshot_id, release.origin.release_id):
+        machine.archive.add_inherited_contexts(identifier, contexts)

@@ -143,7 +143,9 @@ class CommandChecks:
     def has_other_forms(self, command: Admit) -> bool:
         """Return whether an equal request can have kept other definitions through a drop."""
         schema_count = len(self._state.datasets[command.dataset].schemas)
-        return command.has_margin or command.schema_version < schema_count
+        # Since rules 3, a drop can leave a later schema version than that of an open request.
+        version = 1 if self._state.rules_version >= 3 else command.schema_version
+        return command.has_margin or version < schema_count
 
     def _is_lookup_outdated(self, command: Admit, network_id: bytes) -> bool:
         """The API's replica can lag behind a rotation, or the end of the release that it found."""

@@ -130,7 +130,8 @@ class Supersession:
                 network = self._archive.get_network(request.network_snapshot_id)
                 successor_id = successor_roster_ids.get(network.record.roster_id, roster_id)
                 snapshots = network.snapshots_by_site
-                network_id = self._registry.create_network(name, successor_id, snapshots)
+                version = network.record.schema_version if self._state.rules_version >= 3 else 1
+                network_id = self._registry.create_network(name, successor_id, snapshots, version)
                 assert network_id is not None
                 self._supersede_request(request, network_id)
             else:

@@ -261,7 +261,12 @@ class Registry:
                 index_rosters(self._archive, dataset.roster_id, *proposed_ids)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             self._state.offer_version += 1
-        dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {})
+        if self._state.rules_version >= 3 and dataset.network_snapshot_id is not None:
+            version = self._archive.get_network(dataset.network_snapshot_id).record.schema_version
+            dataset.min_schema_version = max(dataset.min_schema_version, version)
+        dataset.network_snapshot_id = self.create_network(
+            name, dataset.roster_id, {}, dataset.min_schema_version
+        )
         return is_activated
 
     def list_missing_sites(self, network_snapshot_id: bytes) -> list[str]:
@@ -327,14 +332,21 @@ class Registry:
         ]
 
     def create_network(
-        self, dataset_name: str, roster_id: bytes, preferred: dict[str, str]
+        self,
+        dataset_name: str,
+        roster_id: bytes,
+        preferred: dict[str, str],
+        min_schema_version: int = 1,
     ) -> bytes | None:
-        """Record a roster's network snapshot: `preferred` ids, or else current ones."""
+        """Record a roster's network snapshot: `preferred` ids, or else current ones.
+
+        Under a version below `min_schema_version`, a repeated request could be another statistic.
+        """
         dataset = self._state.datasets[dataset_name]
         sites = tuple(self._archive.get_roster(roster_id).site_names)
         if not sites:
             return None
-        names, snapshots, schema_version = [], [], 1
+        names, snapshots, schema_version = [], [], min_schema_version
         for site in sites:
             view = self.get_view(site, dataset_name)
             name = self._get_current_snapshot(site, dataset_name)

@@ -43,6 +43,14 @@ def get_schema_versions(dataset: Dataset) -> dict[bytes, int]:
     return dataset.schema_aliases | versions
 
 
+def find_schema_version(dataset: Dataset, digest: bytes, start_version: int) -> int | None:
+    """Prefer one from `start_version` on, since a return to a vocabulary repeats a digest."""
+    for version in _list_live_versions(dataset):
+        if version >= start_version and get_schema_digest(dataset.schemas[version - 1]) == digest:
+            return version
+    return get_schema_versions(dataset).get(digest)
+
+
 def find_snapshot_version(dataset: Dataset, view: DatasetView, snapshot: str) -> int | None:
     """Return the version here for a site's snapshot, or `None` if its schema is unknown."""
     number = view.snapshots[snapshot].schema_version

@@ -1,0 +1,181 @@
+"""A body keeps its draws at unrotated sites, whichever schema versions the other sites have."""
+
+import json
+import random
+
+import pytest
+
+from stickystats.protocol.document import expand_document
+from stickystats.query.canonical.form_version import create_lineage
+from tests.coordinator.api.test_request_forms import request_estimate
+from tests.coordinator.state.accounting import test_restrictions
+from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
+from tests.simulation import fixtures
+from tests.simulation.direct import SITE_NAMES
+from tests.simulation.fixtures import DATASET
+from tests.support.coordinator_log import parse_request
+from tests.support.repair import finish_repair
+
+coordinator = test_restrictions.coordinator
+
+NEW_LINEAGE = create_lineage(32)[:20] + bytes(12)  # Without its random bytes.
+HISTOGRAM = {"kind": "histogram", "by": [{"column": "arm"}]}
+STAGE_CONDITION = "exists(tumours t WHERE t.stage >= 'b')"
+STAGE_COUNT = {"kind": "count", "where": STAGE_CONDITION}
+STATISTICS = [
+    HISTOGRAM,
+    STAGE_COUNT,
+    {"kind": "count", "where": "arm <> 'a'"},
+    {"kind": "count", "where": "arm IN ('a', 'b') OR count(tumours) > 1"},
+    {"kind": "count", "where": "arm > 'a' AND NOT exists(tumours t WHERE t.stage <> 'a')"},
+    {
+        "kind": "histogram",
+        "by": [
+            {"cases": [STAGE_CONDITION]},
+            {"cases": ["count(tumours t WHERE t.stage > 'a') > 2"]},
+        ],
+    },
+]
+
+
+@pytest.fixture
+def lineage():
+    return NEW_LINEAGE
+
+
+def publish_events(coordinator, values, snapshot, *sites):
+    """`arm` and `tumours.stage` both get `values`."""
+    table = f"""[events.tumours]
+        start = {{ type = "date", min = 2020-01-01, max = 2020-12-31 }}
+        stage = {{ type = "category", values = {json.dumps(list(values))} }}"""
+    extend_schema(coordinator, create_schema(values, table))
+    coordinator.approve_offers(*sites)
+    for site in sites:
+        coordinator.publish_snapshot(site, snapshot)
+
+
+def create_body(*statistics):
+    return {"dataset": DATASET, "statistics": [item | {"epsilon": "0.001"} for item in statistics]}
+
+
+def request_values(coordinator, statistic):
+    """Return each site's sorted values, by its name and snapshot."""
+    command, _ = parse_request(coordinator, create_body(statistic))
+    document = coordinator.read_document(coordinator.apply_command(command).release_id)
+    document = json.loads(expand_document(document))
+    results = document["statistics"][0]["sites"]
+    return {
+        (site["name"], site["snapshot"]): sorted(results[site["name"]]["values"])
+        for site in document["sites"]
+    }
+
+
+def assert_free_repeat(coordinator, statistic, first):
+    accounts = coordinator.get_site_accounts()
+    assert request_values(coordinator, statistic).items() <= first.items()
+    assert coordinator.get_site_accounts() == accounts
+
+
+def test_drop_of_the_only_site_with_the_newest_schema_keeps_that_schema(coordinator):
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    first = request_values(coordinator, HISTOGRAM)
+    coordinator.change_roster("site-a", "site-b")
+    assert_free_repeat(coordinator, HISTOGRAM, first)
+
+
+@pytest.mark.parametrize("is_repeated_before_rollback", [False, True])
+@pytest.mark.parametrize("silent_site", [None, "site-c"])
+def test_repair_recovers_the_schema_version(coordinator, silent_site, is_repeated_before_rollback):
+    with coordinator.roll_back_on_exit(silent_site=silent_site):
+        extend_schema(coordinator, create_schema("abc"))
+        coordinator.approve_offers()
+        coordinator.publish_snapshot("site-c", "abc")
+        first = request_values(coordinator, HISTOGRAM)
+        coordinator.change_roster("site-a", "site-b")
+        if is_repeated_before_rollback:
+            assert_free_repeat(coordinator, HISTOGRAM, first)
+    settle_messages = coordinator.settle_messages
+    coordinator.settle_messages = lambda _=None: settle_messages(silent_site)
+    finish_repair(coordinator)
+    coordinator.change_roster("site-a", "site-b")
+    finish_repair(coordinator)
+    assert_free_repeat(coordinator, HISTOGRAM, first)
+
+
+def test_return_to_an_older_snapshot_keeps_the_schema_after_another_rotation(coordinator):
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    coordinator.publish_snapshot("site-a", "newer")
+    first = request_values(coordinator, HISTOGRAM)
+    make_current(coordinator, "site-c", "ab")
+    assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
+
+
+@pytest.mark.xfail(strict=True, reason="a network snapshot id keeps its first schema version")
+def test_return_to_an_older_network_snapshot_keeps_the_schema(coordinator):
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    first = request_values(coordinator, HISTOGRAM)
+    make_current(coordinator, "site-c", "ab")
+    assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
+
+
+def make_current(coordinator, site, snapshot):
+    command = fixtures.create_publish_command(site, snapshot, schema_version=2)
+    coordinator.sites[site].submit(command)
+    coordinator.settle_messages()
+    assert coordinator.machine.registry.get_view(site, DATASET).current_snapshot == snapshot
+
+
+@pytest.mark.parametrize(
+    "lineage",
+    [
+        pytest.param(
+            fixtures.FORM_VERSION_2_LINEAGES[DATASET],
+            marks=pytest.mark.xfail(strict=True, reason="its event forms have no restriction"),
+            id="0.7.0",
+        ),
+        pytest.param(NEW_LINEAGE, id="0.8.0"),
+    ],
+)
+def test_event_category_range_keeps_its_draw(coordinator):
+    publish_events(coordinator, "ab", "events", *SITE_NAMES)
+    first = request_values(coordinator, STAGE_COUNT)
+    publish_events(coordinator, "abc", "newer", "site-a")
+    assert request_values(coordinator, STAGE_COUNT)["site-b", "events"] == first["site-b", "events"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
+    """Only a histogram with another cell is a new statistic, and it never loses a cell."""
+    generator, values, members = random.Random(seed), "ab", SITE_NAMES
+    publish_events(coordinator, values, "events", *members)
+    draws, cell_count = {}, 0
+    for step in range(14):
+        if generator.random() < 0.5:
+            members = sorted(generator.sample(SITE_NAMES, generator.randint(2, 3)))
+            coordinator.change_roster(*members)
+        else:
+            values = "abcdef"[: len(values) + generator.randint(0, 1)]
+            publish_events(coordinator, values, f"step-{step}", generator.choice(members))
+        for statistic in generator.sample(STATISTICS, 3):
+            for (site, snapshot), cells in request_values(coordinator, statistic).items():
+                key = (site, snapshot, STATISTICS.index(statistic), len(cells))
+                assert draws.setdefault(key, cells) == cells
+                if statistic is HISTOGRAM:
+                    assert len(cells) >= cell_count
+                    cell_count = len(cells)
+    for name, site in coordinator.sites.items():
+        assert site.get_account() == (f"{sum(key[0] == name for key in draws) / 1000:g}", "0")
+    assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+def test_estimate_has_the_highest_cost_at_any_site(coordinator):
+    first, second = ({"kind": "count", "where": f"age > {age}"} for age in (1, 2))
+    for members, statistic in ((("site-a", "site-b"), first), (("site-b", "site-c"), second)):
+        coordinator.change_roster(*members)
+        request_values(coordinator, statistic)
+    coordinator.change_roster(*SITE_NAMES)
+    estimate = request_estimate(coordinator, body := create_body(first, second))
+    assert [item["cost"] for item in estimate["statistics"]] == ["0.001", "0.001"]
+    assert estimate["cost"] == "0.001"
+    coordinator.apply_command(parse_request(coordinator, body)[0])
+    assert {site.get_account() for site in coordinator.sites.values()} == {("0.002", "0")}
