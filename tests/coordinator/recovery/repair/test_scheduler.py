@@ -3,6 +3,7 @@
 import pytest
 
 from stickystats.coordinator.recovery.repair import commits
+from stickystats.coordinator.recovery.repair.releases import ASSEMBLY_FAILURE, MAX_ASSEMBLY_COUNT
 from stickystats.coordinator.recovery.repair.scheduler import MAX_PENDING_REQUESTS
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Commit
@@ -119,6 +120,25 @@ def test_one_failed_assembly_loses_no_document(coordinator, monkeypatch):
         documents = publish_documents(coordinator, PROBE_QUERIES[:1])
         monkeypatch.setattr(direct, "open_batch", fail_once)
     assert_recovered(coordinator, documents)
+
+
+def test_failed_assemblies_are_repeated_with_a_growing_delay(coordinator, monkeypatch):
+    jobs = []
+
+    def fail_assembly(job):
+        jobs.append(job)
+        raise InvalidReply.__new__(InvalidReply)
+
+    with coordinator.roll_back_on_exit():
+        documents = publish_documents(coordinator, PROBE_QUERIES[:1])
+        monkeypatch.setattr(direct, "open_batch", fail_assembly)
+    finish_repair(coordinator)  # With the boot, 53 s: runs after delays of 1, 2, 4, 8 and 16 s.
+    assert len(jobs) == 6 * MAX_ASSEMBLY_COUNT
+    assert coordinator.dataset.is_open
+    assert ASSEMBLY_FAILURE in "".join(coordinator.application.repairs.list_problems())
+    monkeypatch.undo()
+    assert_recovered(coordinator, documents)
+    assert not coordinator.application.repairs.list_problems()
 
 
 def test_history_beyond_the_memory_limit_takes_several_runs(coordinator, monkeypatch):

@@ -32,6 +32,7 @@ from stickystats.query.statistics.codec import decode_without_filter
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
 MAX_CONCURRENT_BATCHES = 4  # That are being sealed or assembled.
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
+ASSEMBLY_FAILURE = "a coordinator's worker has failed, or a site's reply is invalid"
 REPEAT_TIMEOUT_MS = 300_000.0  # Then the site's datasets open, and the next run continues.
 BLOCKED_REPEAT_TIMEOUT_MS = 10_000.0  # If the site cannot read the dataset. No run follows.
 
@@ -208,7 +209,8 @@ class ReleaseCopier:
                 yield from self._assemble_documents(batch, replies)
                 batch = [copy for copy in batch if not copy.entry.document]
                 if batch and (assembly_count := assembly_count + 1) == MAX_ASSEMBLY_COUNT:
-                    return self._add_failure(sites, "a site's reply is invalid", len(batch))
+                    self.awaited_sites.update(sites)
+                    return self._add_failure(sites, ASSEMBLY_FAILURE, len(batch))
             for index, site in failed_sites.items():
                 self._report_lost_values(batch[index].entry, site)
             batch = [copy for index, copy in enumerate(batch) if index not in failed_sites]
@@ -273,7 +275,7 @@ class ReleaseCopier:
         self._add_failure(entry.snapshots, cause, 1)
 
     def _add_failure(self, sites: Collection[str], cause: str, release_count: int) -> None:
-        """As `RepairRun.add_problem`, for a cause whose end starts no run."""
+        """As `RepairRun.add_problem`, for a cause that the status must show."""
         self._run.add_problem(sites, cause, release_count)
         self._failures |= dict.fromkeys(sites, cause)
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from stickystats.consensus.interface import Peer
 from stickystats.coordinator.recovery.repair.cancellations import copy_cancellations
 from stickystats.coordinator.recovery.repair.datasets import copy_datasets
-from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
+from stickystats.coordinator.recovery.repair.releases import ASSEMBLY_FAILURE, ReleaseCopier
 from stickystats.coordinator.recovery.repair.run import (
     CONNECTION_TIMEOUT_MS,
     RESEND_TIMEOUT_MS,
@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 TICK_MS = 100.0
 POLL_TIMEOUT_MS = 15_000.0  # A request that nobody has polled for this long is dropped.
+MAX_RETRY_DELAY_MS = 300_000.0  # Between runs whose assembly fails. The delay doubles up to this.
 RUN_ID_BYTES = 20
 MAX_PENDING_REQUESTS = 4  # Per site. A further one is accepted once one of them has its report.
 
@@ -50,6 +51,7 @@ class RepairScheduler:
         self._awaited_sites: list[str] = []  # Likewise.
         self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
         self._delay_ms = self._checked_ms = 0.0  # See `_find_delaying_sites`.
+        self._retry_delay_ms = self._retry_time_ms = 0.0  # After a failed assembly.
         self.run: RepairRun | None = None
         self.deadline_ms = math.inf
 
@@ -86,7 +88,7 @@ class RepairScheduler:
                 del self._requests[key]
         if self.run is None and (
             any(request.report is None for request in self._requests.values())
-            or any(self._is_site_ready(site, now_ms) for site in self._due_sites)
+            or any(self._can_start_run(site, now_ms) for site in self._due_sites)
         ):
             self._run_count += 1
             run_id = hash_fields("repair", self._nonce, self._run_count.to_bytes(8))
@@ -126,6 +128,19 @@ class RepairScheduler:
                 self._delay_ms += elapsed_ms
         is_exceeded = self._delay_ms >= CONNECTION_TIMEOUT_MS
         return self._state.sites.keys() - members if is_exceeded else set()
+
+    def _can_start_run(self, site: str, now_ms: float) -> bool:
+        state = self._state
+        is_retry = state.repair_failures.get(site) == ASSEMBLY_FAILURE
+        if is_retry and now_ms < self._retry_time_ms and not state.needs_repair(site):
+            return False
+        return self._is_site_ready(site, now_ms)
+
+    def _schedule_retry(self, now_ms: float) -> None:
+        delay_ms = min(2 * self._retry_delay_ms or RESEND_TIMEOUT_MS, MAX_RETRY_DELAY_MS)
+        has_failed = ASSEMBLY_FAILURE in self._state.repair_failures.values()
+        self._retry_delay_ms = delay_ms if has_failed else 0.0
+        self._retry_time_ms = now_ms + self._retry_delay_ms
 
     def _is_site_ready(self, site: str, now_ms: float) -> bool:
         """Return whether the site is fenced, and the log has its latest view."""
@@ -177,6 +192,7 @@ class RepairScheduler:
         except RepairError as error:
             for site in sites:
                 run.fail_site(site, f"is not repaired: {error}")
+        self._schedule_retry(run.now_ms)
         report = run.create_report("")
         for line in report.problems + report.notices:
             logger.warning("repair incomplete", extra={"reason": line})
