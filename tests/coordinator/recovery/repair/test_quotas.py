@@ -6,9 +6,15 @@ from msgspec.structs import replace
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Commit
+from stickystats.protocol.messages import Abort, Commit
 from stickystats.site.state.commands import PinRoster
 from stickystats.site.state.ledger import Ledger
+from tests.coordinator.recovery.test_dropped_doubts import (
+    DROPPED_SITE,
+    REMAINING_SITES,
+    drop_site,
+    reboot_coordinator,
+)
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.repair import (
@@ -159,6 +165,24 @@ def test_abandoned_pooled_release_costs_no_quota():
     coordinator = create_pooled_coordinator()
     with coordinator.roll_back_on_exit():
         release_id = abandon_pooled_release(coordinator)
+    assert_recovered(coordinator, {release_id: None})
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota(is_rebooted):
+    coordinator = create_pooled_coordinator()
+    with coordinator.withhold_calls(Abort, DROPPED_SITE):
+        with coordinator.withhold_calls(Commit, *REMAINING_SITES):
+            release_id = admit_count(coordinator, "pooled")
+            coordinator.settle_messages()
+            if is_rebooted:
+                reboot_coordinator(coordinator, coordinator.copy_disks())
+            drop_site(coordinator, (release_id,))
+        coordinator.settle_messages()
+        request_repair(coordinator, DROPPED_SITE)
+        assert coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
+        assert coordinator.dataset.accounts[DROPPED_SITE].charged
     assert_recovered(coordinator, {release_id: None})
     assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
 

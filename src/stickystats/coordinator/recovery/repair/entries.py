@@ -11,12 +11,13 @@ from stickystats.coordinator.state.commands import (
     FinishRepair,
     SettleAttempts,
 )
+from stickystats.coordinator.state.drops.settlement import is_unsettled_and_exempt
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
 from stickystats.coordinator.state.registry.schemas import find_schema_version, get_schema_versions
 from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
 from stickystats.privacy.amounts import parse_amount
-from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, Refusal
+from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, NO_PAYER, Refusal
 from stickystats.query.identity import get_statistic_id, hash_fields
 
 
@@ -70,16 +71,26 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         else:
             continue
         costs: dict[str, Counter[str]] = defaultdict(Counter)  # By payer, then site.
+        decision = NO_PAYER if _is_abandoned(machine, release) else release.decision
         draws = machine.admission.catalogue.add_finished_request(
-            request, release.document, release.decision
+            request, release.document, decision
         )
         for drawn_id, (sites, cost) in draws.items():
             for site in sites:
-                costs[release.decision.get_payer(site, drawn_id)][site] += cost
+                costs[decision.get_payer(site, drawn_id)][site] += cost
         roster_id = machine.state.datasets[release.dataset].roster_id
         for payer in filter(None, costs):
             amounts = SiteAmounts(tuple(costs[payer]), 0, costs[payer])
             machine.admission.ledger.quotas.add_charge(payer, release.dataset, roster_id, amounts)
+
+
+def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
+    """A dropped site's commit names the payer from before the operator abandoned the release."""
+    if release.document or machine.state.rules_version < 3:
+        return False
+    sites = (machine.state.sites[name] for name in release.snapshots)
+    number = release.origin.attempt
+    return any(is_unsettled_and_exempt(machine.archive, site, number) for site in sites)
 
 
 def _withdraw_superseded_requests(machine: CoordinatorMachine, release: CopiedRelease) -> None:

@@ -115,6 +115,12 @@ def create_settlement_decision(archive: Archive, site: Site, number: int) -> mes
     return messages.Decision(site.unsettled_payers.get(number, record.payer), record.earlier_payers)
 
 
+def is_unsettled_and_exempt(archive: Archive, site: Site, number: int) -> bool:
+    """Return whether `site` has yet to settle `number`, which was decided and then abandoned."""
+    is_decided = number in site.unsettled_attempts and number not in site.void_attempts
+    return is_decided and not create_settlement_decision(archive, site, number).payer
+
+
 def settle_attempts(
     state: CoordinatorState, archive: Archive, entry: SettleAttempts
 ) -> Iterator[tuple[int, RecordSiteCharges]]:

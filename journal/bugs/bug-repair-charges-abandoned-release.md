@@ -1,0 +1,14 @@
+# A repair charged the quota for an abandoned release
+
+**Found by** the simulator: seed 61019644 of `two_sites_pooled_drops` at ab58379a. The note on seed 10080881 describes the same order of events.
+
+**Symptom.** An analyst's quota had the cost of a release that the operator had abandoned. The budgets were right.
+
+**Cause.** The dropped site had committed, with a signed decision that names the analyst. It returned, and a repair read it before the
+settlement was logged. The repair infers an abandonment from the aborts of two sites that have committed. Here the others were in
+doubt, and had no commit. The two rollbacks only started the repair; `network repair` does the same without any.
+
+**Fix.** The log has the fact. When `CopyReleases` applies, a charge without a document costs no quota if its attempt is decided, unsettled at
+that site and exempt. Leaving the charge to the settlement would not do, since a rollback can lose a settlement that the site has forgotten.
+
+**Test.** `test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota`. **Cost.** None. It applies from `rules_version` 3.
