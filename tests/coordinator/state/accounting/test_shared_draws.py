@@ -4,7 +4,7 @@ import pytest
 
 from stickystats.coordinator.state import commands
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Commit, Prepare
+from stickystats.protocol.messages import Commit, Prepare, Refusal
 from stickystats.query.identity import get_statistic_id
 from stickystats.site.state.audit import decode_audit_event
 from tests.coordinator.recovery.test_epoch import LAST_SITE, drop_last_site
@@ -104,6 +104,17 @@ def test_refused_attempt_pays_for_no_later_release(log):
     log.refuse_release(first_id)
     log.publish_release(second_id)
     assert list_quotas(log) == ["0", "1"]
+
+
+def test_commit_of_an_undecided_attempt_costs_the_first_decided_payer(log):
+    first_id = decide_names(log, "ada", "shared", "other")
+    request = log.requests[log.admit_names(["shared", "own"], "bob").release_id]
+    refusal = Refusal("unavailable", "")
+    log.apply_entry(commands.Refuse(request.release_id, request.attempt, {}, refusal, SITES[:1]))
+    log.restart_replica()
+    assert list_quotas(log) == ["1", "1"]
+    log.publish_release(first_id)
+    assert (list_quotas(log), list_quotas(log, "reserved")) == (["2", "1"], ["0", "0"])
 
 
 def test_dropped_sites_commit_costs_the_first_payer(log):

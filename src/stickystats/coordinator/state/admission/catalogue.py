@@ -116,6 +116,8 @@ class Catalogue:
             request.votes.earlier_payers = ()
             self._ledger.charge(request, partial_id)
         else:
+            if not request.is_decided and self._state.rules_version >= 3:
+                self._ledger.payers.add_decision(request)  # It follows every decided attempt.
             self._ledger.charge_with_quota(request, partial_id)
         self.add_entry(request, None, partial_id)
         self.record_payers(self._ledger.payers.create_decision(request))
