@@ -94,6 +94,12 @@ class RefusedRelease(Message, frozen=True, tag=3):
     ] = ()  # Of this and earlier refusals. Since `rules_version` 3.
     dataset: Since8[str] = ""  # Set together with `requesters`.
 
+    @property
+    def is_retryable(self) -> bool:
+        """Return whether any requester's refusal has left idempotency keys bound."""
+        refusals = (self.refusal, *self.personal_refusals.values())
+        return any(refusal.code == "unavailable" for refusal in refusals)
+
 
 ClosedRelease = Saved | Redirect | RefusedRelease
 

@@ -84,9 +84,9 @@ class Cancellations:
         request = self._state.requests.get(release_id) or self._archive.get_release(release_id)
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
+        is_administrator = self._state.analysts[analyst].is_administrator
         if isinstance(request, RefusedRelease):
-            if request.refusal.code == "unavailable" and self._state.rules_version >= 3:
-                is_administrator = self._state.analysts[analyst].is_administrator
+            if request.is_retryable and self._state.rules_version >= 3:
                 self._cancel_aborted_request(release_id, request, analyst, is_administrator)
                 names = [name for name in request.requesters if is_administrator or name == analyst]
                 self._record_cancellations(request.dataset, release_id, names, {})
@@ -94,7 +94,7 @@ class Cancellations:
         if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
             raise Refused("already_decided", DECIDED_DETAIL)
         analysts = {item.analyst for item in request.active_requesters}
-        if analysts and not self._state.analysts[analyst].is_administrator:
+        if analysts and not is_administrator:
             refused_analysts = self._archive.list_refused_requesters(release_id)
             if analyst not in {*analysts, *request.delivery.personal_refusals, *refused_analysts}:
                 raise Refused("forbidden", f"analyst {analyst!r} has not requested this release")
@@ -103,6 +103,7 @@ class Cancellations:
             raise Refused("unavailable", DEFERRED_DETAIL)
         if self._state.rules_version >= 3:
             self._release_keys(request, [analyst])  # Also after a personal refusal.
+            self._release_aborted_keys(release_id, analyst, is_administrator)
             call_ids = request.delivery.call_ids
             self._record_cancellations(request.dataset, release_id, sorted(analysts), call_ids)
 
@@ -117,7 +118,7 @@ class Cancellations:
                 self._defer_cancellations(request, [analyst])
             return
         release = self._archive.get_release(release_id) or RefusedRelease(aborted_refusal)
-        if isinstance(release, RefusedRelease) and release.refusal.code == "unavailable":
+        if isinstance(release, RefusedRelease) and release.is_retryable:
             requesters = tuple(dict.fromkeys([*release.requesters, analyst]))
             release = replace(release, requesters=requesters, dataset=cancellation.dataset)
             self._cancel_aborted_request(release_id, release, analyst, is_administrator=False)
@@ -203,10 +204,18 @@ class Cancellations:
     ) -> None:
         """After a retryable refusal, keys stay bound and a copy of the call starts it again."""
         if is_administrator:
-            self._archive.put_refusal(release_id, replace(release, refusal=CANCELLED_REFUSAL))
+            items = release.personal_refusals.items()
+            refusals = {name: item for name, item in items if item.code != "unavailable"}
+            release = replace(release, refusal=CANCELLED_REFUSAL, personal_refusals=refusals)
+            self._archive.put_refusal(release_id, release)
         elif analyst in release.requesters:
             refusals = release.personal_refusals | {analyst: CANCELLED_REFUSAL}
             self._archive.put_refusal(release_id, replace(release, personal_refusals=refusals))
+        self._release_aborted_keys(release_id, analyst, is_administrator)
+
+    def _release_aborted_keys(
+        self, release_id: bytes, analyst: str, is_administrator: bool
+    ) -> None:
         for key_group, name in self._archive.list_aborted_key_groups(release_id):
             if is_administrator or name == analyst:
                 self._archive.release_key_group(key_group)

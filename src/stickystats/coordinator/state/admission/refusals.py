@@ -46,9 +46,10 @@ def refuse_request(
             *(item.analyst for item in request.requesters),
         ]
     dataset = request.dataset if names else ""
-    release = RefusedRelease(
-        refusal, request.delivery.personal_refusals, tuple(dict.fromkeys(names)), dataset
-    )
+    personal_refusals = request.delivery.personal_refusals
+    if refusal.code != "unavailable" and state.rules_version >= 3:
+        personal_refusals = _settle_aborted_keys(archive, request) | personal_refusals
+    release = RefusedRelease(refusal, personal_refusals, tuple(dict.fromkeys(names)), dataset)
     archive.put_refusal(request.release_id, release)
     archive.clear_inherited_contexts(request.release_id)
     if refusal.code == "unavailable":
@@ -62,6 +63,23 @@ def refuse_request(
     else:
         _release_keys(state, archive, queue, request)
     queue.remove_request(request)
+
+
+def _settle_aborted_keys(archive: Archive, request: Request) -> dict[str, Refusal]:
+    """Release the keys that earlier, retryable refusals left bound to requesters of `request`.
+
+    Any other analyst's keys stay bound. Return the retryable refusal, which they keep reading.
+    """
+    earlier, refusals = archive.get_release(request.release_id), {}
+    if not isinstance(earlier, RefusedRelease):
+        return {}
+    names = {*request.delivery.personal_refusals, *(item.analyst for item in request.requesters)}
+    for key_group, name in archive.list_aborted_key_groups(request.release_id):
+        if name in names:
+            archive.release_key_group(key_group)
+        elif name and archive.is_key_group_aborted(key_group):
+            refusals[name] = earlier.personal_refusals.get(name, earlier.refusal)
+    return refusals
 
 
 def _release_keys(
