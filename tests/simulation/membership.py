@@ -55,7 +55,8 @@ class Operator:
         if are_sites_suspended(machine.state):
             return ConfirmSites(())
         awaits_sites = machine.admission.gate.awaits_sites(name)
-        if len(dataset.schemas) < self._schema_count and not awaits_sites:
+        is_due = not awaits_sites or self._has_member_without_schema(machine)
+        if len(dataset.schemas) < self._schema_count and is_due:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
         if roster.site_names != self._members:
@@ -70,6 +71,15 @@ class Operator:
             is_blocked = all(self._world.sites[it].is_offline for it in cold_start.unchecked_sites)
             return ConfirmSites(()) if is_blocked else None  # As the runbook says.
         return None
+
+    def _has_member_without_schema(self, machine):
+        """Return whether the proposed roster waits for a schema that both sides have lost."""
+        name = self._dataset.name
+        roster_id = machine.state.datasets[name].proposed_roster_id
+        if not roster_id or machine.archive.get_roster(roster_id).site_names != self._members:
+            return False
+        views = filter(None, (machine.registry.get_view(site, name) for site in self._members))
+        return any(item.missing_schema_digest for view in views for item in view.snapshots.values())
 
     def maintain_network(self):
         """Submit each change until the coordinator has it, and again if a rollback loses it."""

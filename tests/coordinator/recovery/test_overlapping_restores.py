@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from stickystats.coordinator.recovery.repair.run import QUERY_TIMEOUT_MS
+from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
 from stickystats.protocol.messages import Commit, HistoryQuery, NotPrepared, encode
 from stickystats.protocol.repair_messages import ReadCommits, decode_query
@@ -13,6 +14,7 @@ from stickystats.site.commit.participant import Participant
 from stickystats.site.state.commands import RecordColdStart, RecordRestore
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
+from tests.coordinator.state.registry.test_schemas import create_schema
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCHEMAS
 from tests.support.repair import create_analysts, finish_repair, get_quota_charges, request_as
@@ -220,3 +222,32 @@ def test_restore_does_not_resume_without_an_approval_that_a_second_rollback_lost
     assert not site.application.machine.is_serving
     restore_site(coordinator, site)
     assert site.application.machine.is_serving and not coordinator.list_approvals(SITE)
+
+
+def test_schema_that_both_sides_lost_can_be_added_again_for_the_drop_of_a_silent_site():
+    coordinator = RestorableCoordinator()
+    site = coordinator.sites[SITE]
+    extension = ExtendSchema(encode_schema(SCHEMAS[DATASET][1]))
+    backup, disks = save_site(site), coordinator.copy_disks()
+    coordinator.apply_command(extension)
+    coordinator.approve_offers(SITE)
+    coordinator.publish_snapshot(SITE, "s1-v2")
+    with pytest.MonkeyPatch.context() as patch:  # The site is rolled back before its repair.
+        patch.setattr(RepairScheduler, "flush", lambda *arguments: [])
+        coordinator.boot_from_disks(disks, True, SLOW_SITE, is_cold_start=False)
+        roll_back_site(site, backup)
+        restore_site(coordinator, site, SLOW_SITE)
+    finish_repair(coordinator, SLOW_SITE)
+    assert coordinator.submit(extension).refusal.code == "unavailable"
+    coordinator.submit(ProposeRoster(DATASET, tuple(SITE_NAMES[:2])))
+    other_extension = ExtendSchema(create_schema("a"))
+    assert coordinator.submit(other_extension).refusal.code == "unavailable"
+    assert coordinator.submit(extension).refusal is None
+    for name in SITE_NAMES[:2]:
+        coordinator.settle_messages(SLOW_SITE)
+        for approval in coordinator.list_approvals(name):
+            coordinator.sites[name].submit(approval.create_command(None))
+    finish_repair(coordinator, SLOW_SITE)
+    network = coordinator.machine.archive.get_network(coordinator.dataset.network_snapshot_id)
+    assert network.snapshots_by_site == {SITE: "s1-v2", "site-b": "s0"}
+    assert coordinator.machine.admission.gate.is_open(DATASET)

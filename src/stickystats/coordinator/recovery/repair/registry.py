@@ -1,5 +1,7 @@
 """Applies the repair's entries that add a dataset, a schema, a roster or a network snapshot."""
 
+from hashlib import sha256
+
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
@@ -41,10 +43,26 @@ def check_new_columns(machine: CoordinatorMachine, command: commands.ExtendSchem
     if machine.state.rules_version < 3:
         if has_new_column and not dataset.is_open:
             machine.registry.check_dataset_is_open(schema.dataset)
-    elif gate.awaits_sites(schema.dataset) and (
-        has_new_column or _get_event_fields(schema) != _get_event_fields(latest)
+    elif (
+        gate.awaits_sites(schema.dataset)
+        and (has_new_column or _get_event_fields(schema) != _get_event_fields(latest))
+        and not _is_needed_for_drop(machine, schema.dataset, command.schema)
     ):
         gate.check_dataset(schema.dataset)
+
+
+def _is_needed_for_drop(machine: CoordinatorMachine, name: str, schema: bytes) -> bool:
+    """Return whether the proposed roster's sites are repaired, and one lacks this lost `schema`.
+
+    Until then its snapshot is unusable, so the site that the dataset awaits cannot be dropped.
+    """
+    if (roster_id := machine.state.datasets[name].proposed_roster_id) is None:
+        return False
+    sites, digest = machine.archive.get_roster(roster_id).site_names, sha256(schema).digest()
+    views = filter(None, (machine.registry.get_view(site, name) for site in sites))
+    return not machine.state.select_suspended_sites(sites) and any(
+        item.missing_schema_digest == digest for view in views for item in view.snapshots.values()
+    )
 
 
 def _get_event_fields(schema: Schema) -> tuple[object, ...]:
