@@ -100,3 +100,31 @@ Commit 477daa0e made the model accept this case. That excused an avoidable viola
 expected the seed to fail. The [gate](../gate.md) now admits no request before the site's report, which
 `test_request_uses_the_current_snapshot_although_no_site_reveals_a_rollback` shows. The seed passes too, but that is no evidence: an independent
 tester (a model) found that it also passes with the gate's checks disabled, so it no longer reaches this case.
+
+## The run of 60,000 seeds at ab58379a
+
+Five seeds showed a lost release, a wrong answer or a wrong charge. Each passes at that commit with only these fixes applied, and its
+trace is unchanged up to the step named as the cause.
+
+| Seed | Cause |
+|---|---|
+| 61021815 | [A repair gave up after three failed assemblies](bug-repair-stops-after-failed-assemblies.md). |
+| 61019644 | [A repair charged the quota for an abandoned release](bug-repair-charges-abandoned-release.md). |
+| 61023287 | [The commit of an undecided attempt paid for another analyst's draw](bug-undecided-commit-takes-payer.md). |
+| 61055047 | [An analyst read a final refusal, and the key stayed bound](bug-final-refusal-leaves-key-bound.md). |
+| 61037587 | The checker. A rollback lost a drop, and the repair recovered the successor of a pending request. A repeat that pinned the old snapshot got that successor, as documented, but the checker looked for the drop in the current log. |
+
+The old check accepted any document that kept the remaining sites' snapshots, after any drop. The new one needs a decided attempt on the
+pinned snapshot with the same definitions, which the document's attempt supersedes or whose roster has lost a site. The document must have
+a strict subset of its snapshots. `test_pinned_checks.py` has the cases.
+
+## Four seeds of 0.7.0
+
+These are swarm seeds of 3f60734f, each with a rollback of the coordinator and of a site.
+
+| Seed | Cause | Test of the fix |
+|---|---|---|
+| 51000603 | That of 4100876: a repair read the site before its rollback, and logged the charges after its restore. | `test_restore_waits_for_a_repair_that_has_read_the_sites_lost_commits` |
+| 51001927 | That of 10077836: `confirm-sites` ended the check of a site on old disks, and the later epoch asked it for no account. | `test_operator_confirmation_hides_no_rollback_from_a_rebooted_site` |
+| 51003322 | That of 4100085 and 3012421: a restore resumed after the epoch with attempts in doubt, which a later repair copied without a payer. | `test_free_draw_of_an_attempt_in_doubt_stays_free_without_the_catalogue`, which also checks the quota of the new draw |
+| 51004422 | [A drop and an extension of the schema waited for each other](bug-drop-waits-for-lost-schema.md). | In that note |

@@ -5,6 +5,7 @@ from decimal import Decimal
 from math import inf
 
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
+from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import Redirect, Saved
 from stickystats.coordinator.state.model import Request
 from stickystats.site.state.policy import SOURCES_LOST_REFUSAL
@@ -191,7 +192,7 @@ class Analysts:
             elif isinstance(release, Saved):
                 resolve((release_id, coordinator.machine.archive.get_document(release)))
             else:
-                resolve((None, release.refusal))
+                resolve((None, select_refusal(release, submission.command.analyst, True)))
 
         def read_after_barrier(coordinator, resolve):
             node.replica.request_read(lambda: read_release(coordinator, resolve))
@@ -292,11 +293,17 @@ class Analysts:
         require(is_expected, f"P3: got another release for {sources} on {attempt.snapshots}")
 
     def _is_successor(self, attempt, pinned):
-        """Only a drop moves a pinned request, and the sites that stay keep their snapshots."""
-        dropped_sites = self._model._get_dropped_sites(pinned.roster)
-        return dropped_sites and all(
-            attempt.snapshots[name] == pinned.snapshots[name]
-            for name in attempt.snapshots.keys() & pinned.snapshots.keys() - dropped_sites
+        """Only a drop moves a pinned request: to a decided attempt's draws at the sites that stay.
+
+        A rollback can lose the drop, and the repair then finds it in the successor's commits.
+        """
+        model = self._model
+        return attempt.snapshots.items() < pinned.snapshots.items() and any(
+            other.call.attempt in attempt.call.supersedes or model._get_dropped_sites(other.roster)
+            for other in model.attempts.values()
+            if other.is_decided
+            and (other.snapshots, other.call.definitions)
+            == (pinned.snapshots, attempt.call.definitions)
         )
 
     def _list_usable_snapshots(self, site, equals):
