@@ -1,6 +1,7 @@
 # A repair charged the quota for an abandoned release
 
-**Found by** the simulator: seed 61019644 of `two_sites_pooled_drops` at ab58379a. The note on seed 10080881 describes the same order of events.
+**Found by** the simulator: seed 61019644 of `two_sites_pooled_drops` at ab58379a. Seed 62000204 of `swarm` at 648d88a1 has the same cause.
+The note on seed 10080881 describes the same order of events.
 
 **Symptom.** An analyst's quota had the cost of a release that the operator had abandoned. The budgets were right.
 
