@@ -16,6 +16,9 @@ with it the signature's validity.
 A wrong guess: `has_other_forms` assumed that an inherited form has a later version than its network snapshot. It can now
 have an earlier one, so any dataset with two versions waits for the supersession sweep.
 
+The property then found a second path: a drop that restored an earlier roster returned that roster's saved release, with the
+older schema. Such a release no longer answers a body whose definitions have changed.
+
 **Test.** `tests/coordinator/api/test_repeats_across_schemas.py`, with a seeded property over extensions, rotations, drops
 and returns. The earlier property had only `cases` axes on patients' columns, which have restrictions.
 
@@ -31,3 +34,5 @@ later version is possible, and was not built; restrictions, margins, axis orders
 snapshot's version. A strict expected failure shows it.
 
 By reading, a repair leaves a lower version on a network snapshot on which sites prepared a release, but committed none.
+When an earlier roster returns, a pooled request still gets its saved release under the older schema, and an old pin's new
+release gets the newer one.

@@ -15,8 +15,9 @@ follows its operands' digests. With that factored again, it missed none of 6,870
 
 **What stays open.** Only lineages that 0.8.0 creates have the rule. An earlier one can hold a draw under the unrestricted
 id, so restricting it would charge that draw again, and `bug-extension-redraws-filter.md` shows why a look-up of either id
-fails after restores. A strict expected failure shows it. By reading, in any lineage, two axes on events can change their
-order with their digests. That is corrected only for `cases` axes, so such a histogram can be drawn again.
+fails after restores. In any lineage, two axes on defined values can also change their order with their digests, and
+the histogram is then drawn again. `cases` axes take their earlier order, but sites accept column axes only sorted, so a
+fix needs a site to transpose its saved draw. Strict expected failures show both.
 
 **Test.** `tests/query/events/test_restriction.py`, and `tests/coordinator/api/test_repeats_across_schemas.py`.
 

@@ -156,7 +156,7 @@ def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
         else:
             values = "abcdef"[: len(values) + generator.randint(0, 1)]
             publish_events(coordinator, values, f"step-{step}", generator.choice(members))
-        for statistic in generator.sample(STATISTICS, 3):
+        for statistic in (HISTOGRAM, *generator.sample(STATISTICS[1:], 2)):
             for (site, snapshot), cells in request_values(coordinator, statistic).items():
                 key = (site, snapshot, STATISTICS.index(statistic), len(cells))
                 assert draws.setdefault(key, cells) == cells

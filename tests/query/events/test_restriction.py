@@ -62,6 +62,18 @@ def test_restriction_has_the_id_under_the_older_schema(fields):
     assert restrict_definition(new, OLD_SCHEMA, NEW_SCHEMA, False) != get_statistic_id(old)
 
 
+@pytest.mark.xfail(strict=True, reason="axes on defined values are sorted by their digests")
+def test_two_defined_axes_keep_their_order():
+    fields = {"by": [{"column": name, "edges": [0, 1]} for name in ("n", "other")]}
+    for bound in range(8):
+        define = DEFINE | {"other": f"count(labs l WHERE l.value > {bound})"}
+        old, new = (
+            define_statistic(fields, schema, define=define).definition
+            for schema in (OLD_SCHEMA, NEW_SCHEMA)
+        )
+        assert restrict_definition(new, OLD_SCHEMA, NEW_SCHEMA) == get_statistic_id(old)
+
+
 def test_form_that_the_schema_cannot_evaluate_keeps_its_id():
     definition = define_statistic({"where": HAS_LOW_LAB}, NEW_SCHEMA).definition
     schema = replace(SCHEMA, tables=tuple(it for it in SCHEMA.tables if it.name != "labs"))

@@ -84,6 +84,18 @@ def read_target(body: bytes) -> tuple[str, bytes | None]:
     return target.dataset, pinned_id
 
 
+def _has_older_meaning(parsed: ParsedBody, own: ParsedBody) -> bool:
+    """An equivalent network snapshot can have an older schema, with other cells or codes.
+
+    A pooled definition always differs, since it names its network snapshot.
+    """
+    return (
+        parsed.schema_version < own.schema_version
+        and parsed.canonical.definitions != own.canonical.definitions
+        and not parsed.is_pooled
+    )
+
+
 class BodyParser:
     def __init__(
         self,
@@ -115,10 +127,12 @@ class BodyParser:
             return command, parsed
 
         searched_ids, selected_id = self._select_networks(target)
-        repeats = {}
+        repeats, own = {}, None
         for index, network_id in enumerate(searched_ids):
             with suppress(InvalidRequest):
                 command, parsed = await build_with_pin(network_id if index else pinned_id)
+                if _has_older_meaning(parsed, own := own or parsed):
+                    continue
                 release_id, machine = parsed.get_release_id(network_id), self._backend.machine
                 if self._is_repeat(command, release_id, pinned_id):
                     if parsed.is_pooled or not command.has_margin:
