@@ -15,3 +15,7 @@
 **Test.** `test_label_beside_a_numeric_key_needs_exact_spelling`
 
 **Cost.** Such a word as a value beside a numeric key needs a declaration or `--exact-spelling`.
+
+**Second find.** An independent tester (a model) loaded `Total général`, `Totale complessivo` and `Total Geral`, which 0.6.0 refused. The list now has
+translations of `Grand Total` too. A rule without words was considered and not built. A key that equals the count of the other rows is also the
+last of the keys 0 to n, and subtotals need the arithmetic that [failed four times](bug-subtotals-read-as-events.md).

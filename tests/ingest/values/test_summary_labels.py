@@ -25,6 +25,11 @@ def count_rows(path, declaration=INTEGER, **options):
             (["ward", "id", "x"], it)
             for it in ("Gesamt", "Zwischensumme", "Totaal", "ИТОГО", "合计")
         ),
+        *(
+            (["ward", "id", "x"], it)
+            for it in ("Total général", "Total general", "Totale complessivo", "Total Geral")
+        ),
+        (["ward", "id", "x"], "Общий итог"),
     ],
 )
 def test_label_beside_a_numeric_key_needs_exact_spelling(tmp_path, row_index, names, label):

@@ -18,8 +18,10 @@ SUMMARY_LABEL = "may mark a summary row"
 
 # Only whole fields that mean "total". `All`, `Average` and `Total cholesterol` are common values.
 _LABEL_PATTERN = (
-    r"(?i)^\s*((grand |(sub|sous|eind)-?)?tota(ls?|le|lt|al|ux)|(zwischen|gesamt)?summe"
-    r"|(ins)?gesamt|gesamtergebnis|razem|celkem|toplam|yhteensä|итого|всего|[合小総总總][計计]):?\s*$"
+    r"(?i)^\s*((grand |(sub|sous|eind|hoved)-?)?tota(ls?|le|lt|al|ux)"
+    r"( (g[eé]n[eé]rale?|geral|complessivo))?|(zwischen|gesamt)?summe|(ins)?gesamt|gesamtergebnis"
+    r"|(total|slut)summa|razem|suma końcowa|celkem|celkový součet|(genel )?toplam|végösszeg"
+    r"|(kaikki )?yhteensä|итого|общий итог|всего|[合小総总總][計计]|총?합계):?\s*$"
 )
 
 
