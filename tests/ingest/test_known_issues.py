@@ -8,7 +8,7 @@ from stickystats.ingest.draft.schema import draft_schema
 from stickystats.ingest.load import validate_sources
 from stickystats.query.schema.model import parse_schema
 from stickystats.store.options import LoadError
-from tests.support.loading import write_csv
+from tests.support.loading import create_schema, write_csv
 from tests.support.queries import IDENTIFIER, format_table, load_query
 
 
@@ -28,3 +28,26 @@ def test_join_of_two_formats_through_an_expression_is_refused_or_matches(tmp_pat
     )
     with suppress(LoadError):
         assert load_query(tmp_path, sql, files, inputs) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="every branch must have one format")
+def test_join_of_two_unions_of_systems_loads(tmp_path):
+    files = {f"{name}_a.csv": "mrn\n1\n2\n" for name in ("person", "visits")}
+    files |= {f"{name}_b.csv": "mrn\nB-3\nB-4\n" for name in ("person", "visits")}
+    inputs = "".join(format_table(it.removesuffix(".csv"), mrn=IDENTIFIER) for it in files)
+    persons, visits = (f"(FROM {it}_a UNION ALL FROM {it}_b)" for it in ("person", "visits"))
+    sql = f"SELECT mrn[-1] AS id, 1 AS x FROM {persons} p JOIN {visits} v USING (mrn)"
+    assert load_query(tmp_path, sql, files, inputs) == [1] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="C writes a rounded value the same way")
+def test_integer_with_a_large_exponent_loads(tmp_path):
+    schema = create_schema('type = "integer", min = 0, max = 2_000_000')
+    assert validate_sources(schema, [write_csv(tmp_path, "id,x\n1,1e+06\n2,5\n")]).row_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the steward must choose the value")
+def test_source_with_a_word_among_numbers_loads_under_its_draft(tmp_path):
+    rows = "".join(f"{it},{it if it < 90 else '> 89'}\n" for it in range(100))
+    path = write_csv(tmp_path, f"id,x\n{rows}")
+    assert validate_sources(parse_schema(draft_schema([path]).text), [path]).row_count == 100

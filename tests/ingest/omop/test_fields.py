@@ -175,6 +175,12 @@ def test_open_observation_period_loads(tmp_path):
     validate_export(tmp_path, {name: f"{TEXTS[name]}2,2000-01-01,,0\n"})
 
 
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="the load refuses rows that Circe accepts")
+@pytest.mark.parametrize(("start", "end"), [("2010-01-02", "2010-01-01"), ("1920-12-31", "")])
+def test_reversed_or_early_event_loads(tmp_path, start, end):
+    validate_export(tmp_path, format_exposure(end, start=start))
+
+
 def test_tables_that_the_schema_does_not_read_are_skipped(tmp_path):
     expected = validate_export(tmp_path).fingerprint
     (tmp_path / "vocabulary").mkdir()
