@@ -19,3 +19,4 @@ still ignores times, since a correction can shift them.
 as an independent tester (a model) showed. A refusal is better than a wrong count. The test is marked as expected to fail.
 
 **Since then,** [such chunks load](bug-repeated-events.md) with `--event-id labs=start,code`.
+That [no longer holds](bug-event-id-admits-second-export.md) if both chunks have equal stored values on a patient's day.

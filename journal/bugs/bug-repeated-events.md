@@ -50,4 +50,5 @@ days now pass `--event-id`, or split by patient. Those of the sample were delete
 | Parts by patient | 471, 472, 426 | 405, 348, 446 |
 | Random shards, now with an id | 580, 600, 586 | 580, 573, 565 |
 
-Peak memory rose by up to 10%. An id takes 8 more bytes of temporary files per event.
+Peak memory rose by up to 10% with these integer ids. With text UUIDs, an independent tester (a model) measured 742 MiB against 560.
+An id takes 8 more bytes of temporary files per event.

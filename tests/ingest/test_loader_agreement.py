@@ -257,7 +257,7 @@ def test_two_runs_of_a_sharded_export_are_refused(tmp_path, loader):
 
 
 @pytest.mark.parametrize("loader", [load_events, load_omop])
-def test_readings_that_differ_only_in_their_time_are_no_copies(tmp_path, loader):
+def test_readings_that_differ_only_in_their_time_need_one_file(tmp_path, loader):
     def load_shards(name, hours_by_file):
         export = create_export(tmp_path / name, loader, 0)
         time_field = "drug_era_start_datetime"
@@ -277,7 +277,9 @@ def test_readings_that_differ_only_in_their_time_are_no_copies(tmp_path, loader)
         field = time_field if loader is load_omop else "start"
         return loader(export, event_ids=(f"drug_era={field},{export.fields[ID_INDEX]}",))
 
-    assert load_shards("shards", [[10], [11]]) == load_shards("merged", [[10, 11]])
+    assert load_shards("merged", [[10, 11]]) != load_shards("single", [[10]])
+    with pytest.raises(LoadError, match=r"the same values.* merge the files"):
+        load_shards("shards", [[10], [11]])  # Also one export in two time zones.
     with pytest.raises(LoadError, match="two events have the same"):
         load_shards("copies", [[10, 11], [11, 10]])
 
@@ -306,13 +308,16 @@ def test_primary_key_of_the_cdm_shows_repeats(tmp_path, rows_by_name, refusal):
 
 
 def test_shards_with_the_primary_key_of_the_cdm_may_share_days(tmp_path):
-    def load_shards(shard_count, code_step, **options):
-        export = create_export(tmp_path / f"{shard_count}-{code_step}", load_omop, 0)
-        export.rows = [[1, "2020-01-01", 10 + index * code_step, 0, ""] for index in range(40)]
+    def load_shards(shard_count, code_count, **options):
+        export = create_export(tmp_path / f"{shard_count}-{code_count}", load_omop, 0)
+        export.rows = [[1, "2020-01-01", 10 + index % code_count, 0, ""] for index in range(40)]
         rows = [(index, index) for index in range(40)]
         shards = {f"{{}}/{index}.csv": rows[index::shard_count] for index in range(shard_count)}
         write_numbered_rows(shards)(export)
         return load_omop(export, **options)
 
-    assert load_shards(3, 1) == load_shards(1, 1)
-    assert load_shards(3, 0, event_ids=("drug_era=drug_era_id",)) == load_shards(1, 0)
+    options = {"event_ids": ("drug_era=drug_era_id",)}
+    assert load_shards(3, 40) == load_shards(1, 40)
+    assert load_shards(3, 32, **options) == load_shards(1, 32)
+    with pytest.raises(LoadError, match="a second export with other ids"):
+        load_shards(3, 20, **options)

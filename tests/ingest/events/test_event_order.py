@@ -50,10 +50,11 @@ def generate_events(seed, event_count):
     return [tuple(map(generator.choice, domains)) for _ in range(event_count)]
 
 
-def write_events(path, events):
+def write_events(path, events, first_id):
     columns = dict(zip(SORT_NAMES, map(list, zip(*events, strict=True)), strict=True))
     for name in ("start", "end"):
         columns[name] = [None if it is None else FIRST_DATE + timedelta(it) for it in columns[name]]
+    columns["event_id"] = list(range(first_id, first_id + len(events)))
     write_table = pyarrow.csv.write_csv if path.suffix == ".csv" else pyarrow.parquet.write_table
     write_table(pa.table(columns), path)
     return "visits", path
@@ -65,8 +66,10 @@ def load_files(directory, events_by_file, schema=SCHEMA):
     source = directory / "patients.csv"
     numbers = np.random.default_rng(len(events_by_file)).permutation(PATIENT_COUNT)
     source.write_text("id,number\n" + "".join(f"{it},{it}\n" for it in numbers))
-    paths = tuple(write_events(directory / name, it) for name, it in events_by_file.items())
-    arguments = directory, LoadOptions(event_paths=paths), ignore_progress
+    files = enumerate(events_by_file.items())
+    paths = tuple(write_events(directory / name, it, index << 32) for index, (name, it) in files)
+    event_ids = ("visits=event_id",) if len(paths) > 1 else ()
+    arguments = directory, LoadOptions(event_paths=paths, event_ids=event_ids), ignore_progress
     with open_inputs([source], schema, arguments[1], directory) as inputs:
         table = build_table(schema, inputs.sources, *arguments)
         positions = numbers.astype(np.uint32)
@@ -99,8 +102,7 @@ def test_order_and_fingerprint_depend_only_on_rows(tmp_path, seed):
     events = generate_events(seed, 10 * 4**seed)
     first, rows = load_files(tmp_path / "first", {"a.csv": events})
     assert rows == sort_rows(events)
-    odd_patients, even_patients = ([it for it in events if it[0] % 2 == n] for n in (1, 0))
-    files = {"a.parquet": odd_patients[::-1], "b.csv": sort_rows(even_patients)}
+    files = {"part1.parquet": events[::-2], "part2.csv": sort_rows(events[::2])}
     second, rows = load_files(tmp_path / "second", files)
     assert rows == sort_rows(events)
     assert first.fingerprint == second.fingerprint

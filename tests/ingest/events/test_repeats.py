@@ -70,7 +70,7 @@ def test_one_repeated_or_corrected_event_is_refused_under_any_name(tmp_path, nam
 
 @pytest.mark.parametrize("names", NAME_PAIRS)
 def test_files_with_different_ids_may_share_days_and_values(tmp_path, names):
-    rows = add_ids(create_rows(range(3)) * 2)
+    rows = add_ids(create_rows(range(3)) + create_rows(range(3), value=2) + create_rows([0]))
     random.Random(0).shuffle(rows)
     files = dict(zip(names, [rows[:2000], rows[2000:]], strict=True))
     assert count_events(tmp_path, files, **BY_ID) == len(rows)
@@ -80,7 +80,7 @@ def test_files_with_different_ids_may_share_days_and_values(tmp_path, names):
 def test_error_names_the_two_files(tmp_path, invalid_events):
     rows = create_rows(range(20))
     files = {"a.csv": rows[:3000], "b.csv": rows[3000:6000], "c.csv": rows[5999:]}
-    with pytest.raises(LoadError, match=rf"b\.csv and \S+c\.csv {SHARED_DAY}.* --event-id labs="):
+    with pytest.raises(LoadError, match=rf"b\.csv and \S+c\.csv {SHARED_DAY}.* merge .* labs="):
         count_events(tmp_path, files, invalid_events=invalid_events)
 
 
@@ -88,12 +88,12 @@ def test_error_names_the_two_files(tmp_path, invalid_events):
 def test_corrected_event_with_its_id_is_refused(tmp_path, name):
     files = {"a.csv": add_ids(create_rows(range(3))), "b.csv": []}
     files[name].append("007,7,2021-05-05,b,18\n")
-    with pytest.raises(LoadError, match=r"the same result_id \(the patient '7'"):
+    with pytest.raises(LoadError, match=r"the same result_id \(the patient '7'.* event, pass"):
         count_events(tmp_path, {it: rows for it, rows in files.items() if rows}, **BY_ID)
 
 
 def test_event_without_its_id_needs_its_day_in_one_file(tmp_path):
-    rows = add_ids(create_rows(range(2)) * 2)
+    rows = add_ids(create_rows(range(2)) + create_rows(range(2), value=2))
     files = {"a.csv": rows[:1200], "b.csv": [*rows[1200:], *[",7,2021-05-05,a,1\n"] * 2]}
     assert count_events(tmp_path, files, **BY_ID) == len(rows) + 2
     files["b.csv"].append("NULL,7,2020-01-01,a,1\n")
@@ -103,13 +103,65 @@ def test_event_without_its_id_needs_its_day_in_one_file(tmp_path):
 
 def test_start_and_code_can_identify_events(tmp_path):
     times = [f"2020-01-01 {hour:02}:00:00" for hour in range(24)]
-    rows = [f"{key},{time},{code},1\n" for key in range(5) for time in times for code in "ab"]
+    rows = [
+        f"{key},{time},{code},{hour}\n"
+        for key in range(5)
+        for hour, time in enumerate(times)
+        for code in "ab"
+    ]
     options = {"event_ids": ("labs=start,code",)}
     files = {"labs_1.csv": rows[:121], "labs_2.csv": rows[121:]}
     assert count_events(tmp_path, files, **options) == len(rows)
     files["labs_2.csv"].append("0,1 Jan 2020 3:00,a,5\n")
     with pytest.raises(LoadError, match="the same start and code"):
         count_events(tmp_path, files, **options)
+
+
+@pytest.mark.parametrize("offsets", [("", ""), ("+01:00", "Z")])
+def test_start_in_the_id_does_not_admit_an_overlap_in_another_time_zone(tmp_path, offsets):
+    local_rows, utc_rows = (
+        [row.replace(",a,", f"T{hour}:30:00{offset},a,") for row in create_rows(range(4))]
+        for hour, offset in zip((11, 10), offsets, strict=True)
+    )
+    files = {"part1.csv": local_rows[:1001], "part2.csv": utc_rows[1000:]}
+    with pytest.raises(LoadError, match="an event with the same values"):
+        count_events(tmp_path, files, event_ids=("labs=Start,code",))
+
+
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a copy in another time zone is equal")
+def test_equal_readings_of_one_day_may_be_in_two_files(tmp_path):
+    files = {f"{hour}.csv": [f"1,2020-01-01 {hour}:00,a,1\n"] for hour in (10, 11)}
+    count_events(tmp_path, files, event_ids=("labs=start,code",))
+
+
+@pytest.mark.parametrize("shard_count", [1, 2, 200])
+@pytest.mark.parametrize("new_day_count", [0, 9])
+def test_second_export_with_new_ids_is_refused(tmp_path, shard_count, new_day_count):
+    files = {}
+    for run_index, day_count in enumerate([2, 2 + new_day_count]):
+        rows = create_rows(range(day_count))
+        random.Random(run_index).shuffle(rows)
+        rows = add_ids(rows, 10_000 * run_index)
+        files |= {f"part{it}-{run_index}.csv": rows[it::shard_count] for it in range(shard_count)}
+    with pytest.raises(LoadError, match=r"a second export with other ids.* merge the files"):
+        count_events(tmp_path, files, **BY_ID)
+
+
+@pytest.mark.xfail(strict=True, reason="rows with different ids can be separate events")
+@pytest.mark.parametrize(
+    "rows_by_name",
+    [
+        {"a.csv": create_rows([0]) * 2},
+        {"a.csv": create_rows([0]), "b.csv": create_rows([0], value=2)},
+        {"a.csv": create_rows(range(3)), "b.csv": create_rows(range(2, 5))},
+    ],
+    ids=["one_file", "corrected", "minority"],
+)
+def test_repeat_with_a_new_id_is_refused(tmp_path, rows_by_name):
+    items = enumerate(rows_by_name.items())
+    files = {name: add_ids(rows, 10_000 * index) for index, (name, rows) in items}
+    with pytest.raises(LoadError):
+        count_events(tmp_path, files, **BY_ID)
 
 
 @pytest.mark.parametrize("times", [("", " 08:30:00"), (" 08:30:00", " 07:30:00")])
@@ -171,9 +223,21 @@ def test_ids_are_compared_across_types():
     assert expected[0] != NO_ID == expected[2]
     assert hash_values(["0", " 007", "NA"]) == hash_values([0.0, 7.0, None]) == expected
     assert hash_values(["0.0", "7", ""], pa.dictionary(pa.int32(), pa.string())) == expected
-    assert hash_values(["R-1 ", "r-2"]) == hash_values([b"r-1", b"R-2"]) != hash_values(["a", "b"])
+    assert hash_values(["R-1 ", "r-2"]) == hash_values([b"R-1", b"r-2"]) != hash_values(["a", "b"])
+    assert hash_values(["a0B5e00000X00A"]) != hash_values(["a0B5e00000X00a"])
     moment = "2020-01-01 08:30:00"
     assert hash_values([moment]) == hash_field(pa.array([moment]).cast("timestamp[us]")).tolist()
+
+
+@pytest.mark.parametrize("template", ["{0}", " {{{0}}} ", "{0.hex}"])
+@pytest.mark.parametrize("change_case", [str.lower, str.upper])
+def test_uuid_has_one_hash_as_text_and_as_bytes(template, change_case):
+    generator = random.Random(0)
+    ids = [UUID(int=generator.getrandbits(128)) for _ in range(1000)]
+    texts = pa.array(["", *(change_case(template.format(it)) for it in ids)])
+    expected = hash_field(pa.array([None, *(it.bytes for it in ids)], pa.uuid())).tolist()
+    assert hash_field(texts).tolist() == expected
+    assert len(set(expected)) == len(texts)
 
 
 @pytest.mark.parametrize("data_type", [pa.binary(16), pa.uuid()])

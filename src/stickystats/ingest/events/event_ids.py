@@ -11,6 +11,7 @@ from stickystats.ingest.values.arrays import (
     compute_polynomial_hashes,
     convert_to_text,
     format_decimals,
+    get_string_buffers,
     is_numeric_type,
 )
 from stickystats.ingest.values.ids import NULL_ID, cast_plain_ids
@@ -24,6 +25,8 @@ _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _HALF_BITS = np.uint64(32)
 _TEXTS_PER_SLICE = 1 << 13  # Hashing takes about 30 bytes of memory per byte of text.
 _NULL_TEXTS = pa.array(["", *sorted(COMMON_NULL_TOKENS)])
+_UUID_PATTERN = r"^ *\{?[0-9a-f]{8}(?:-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}? *$"
+_UUID_BYTES = 16
 
 
 def mix_hashes(hashes: Array, values: Array) -> Array:
@@ -43,7 +46,7 @@ def combine_fields(fields: Sequence[Array]) -> Array:
 
 
 def hash_field(array: pa.Array) -> Array:
-    """Ignore the type, zero padding, outer spaces and case. Raises ColumnTypeError."""
+    """Ignore the type, zero padding, outer spaces and a UUID's spelling. Raises ColumnTypeError."""
     array = array.storage if isinstance(array, pa.ExtensionArray) else array
     array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
     if array.type in BINARY_TYPES or pa.types.is_fixed_size_binary(array.type):
@@ -54,11 +57,22 @@ def hash_field(array: pa.Array) -> Array:
     for start in range(0, len(other_rows), _TEXTS_PER_SLICE):
         rows = other_rows[start : start + _TEXTS_PER_SLICE]
         texts = convert_to_text(format_decimals(array.take(rows))).fill_null("")
-        texts = pc.ascii_lower(pc.ascii_trim_whitespace(texts))
+        texts = pc.ascii_trim_whitespace(_decode_uuids(texts))
         texts = pc.replace_substring_regex(texts, r"(:\d\d)\.0+$", r"\1")  # As a timestamp's.
-        has_value = ~np.asarray(pc.is_in(texts, _NULL_TEXTS))
+        has_value = ~np.asarray(pc.is_in(pc.ascii_lower(texts), _NULL_TEXTS))
         if has_value.any():
             hashes[rows[has_value]] = compute_polynomial_hashes(
                 texts.filter(has_value), _MULTIPLIER
             )
     return hashes
+
+
+def _decode_uuids(texts: pa.Array) -> pa.Array:
+    """Replace each UUID's text with its bytes, which are what a Parquet UUID column holds."""
+    is_uuid = pc.match_substring_regex(texts, _UUID_PATTERN, ignore_case=True)
+    if not is_uuid.true_count:
+        return texts
+    digits = get_string_buffers(texts.filter(is_uuid))[1].tobytes().translate(None, b" {}-")
+    buffers = [None, pa.py_buffer(bytes.fromhex(digits.decode()))]
+    uuids = pa.Array.from_buffers(pa.binary(_UUID_BYTES), is_uuid.true_count, buffers)
+    return pc.replace_with_mask(texts, is_uuid, uuids.cast(pa.binary()).view(pa.string()))

@@ -41,6 +41,7 @@ from stickystats.ingest.values.columns import (
 )
 from stickystats.ingest.values.conventions import infer_conventions
 from stickystats.ingest.values.parsing import Conventions
+from stickystats.ingest.values.spelling import fold_name
 from stickystats.query.schema.event_tables import EventTable
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.schema.units import format_units
@@ -124,8 +125,14 @@ class TableReader:
         self._source_errors: list[str] = []  # Reader threads append to it.
         self._lock = threading.Lock()
         self._frequent_values = frequent_values or {}
+        start_names = {fold_name(source.get_field_name("start")) for source in sources}
         self._repeat_check = RepeatCheck(
-            table.name, sources, self.files, self._event_id_names, bool(declared_names)
+            table.name,
+            sources,
+            self.files,
+            self._event_id_names,
+            is_id_declared=bool(declared_names),
+            has_start_in_id=not start_names.isdisjoint(map(fold_name, declared_names)),
         )
         self._end_columns = sources[0].end_columns if sources else ()
         self._stores_durations = any(it.name == DURATION_COLUMN for it in columns)
