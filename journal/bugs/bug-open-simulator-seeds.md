@@ -117,6 +117,7 @@ trace is unchanged up to the step named as the cause.
 The old check accepted any document that kept the remaining sites' snapshots, after any drop. The new one needs a decided attempt on the
 pinned snapshot with the same definitions, which the document's attempt supersedes or whose roster has lost a site. The document must have
 a strict subset of its snapshots. `test_pinned_checks.py` has the cases.
+With a planted bug that ignores every pin, the new check fails 26 of seeds 0 to 39 of `drops`, and the old one none.
 
 ## Four seeds of 0.7.0
 
