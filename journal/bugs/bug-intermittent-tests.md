@@ -25,3 +25,10 @@ These were found by reading, and were not seen to fail:
 
 `test_hostile_body_is_refused_within_the_cpu_cap` is unchanged. It measures CPU time, and its costliest body took 0.14 s of the
 allowed 1 s at a load average of 40.
+
+## 39 of 40 sites never committed
+
+`test_coordinator_dies_one_site_short[committed-every_replica]` timed out once in its setup, at a load average of about 100. Its
+logs were lost, and ten runs on four overloaded cores passed, so the cause is inferred. The test stops all calls to the last site
+after its vote, which only the leader's memory has. A successor cannot ask again, so nothing commits. A forced election at that step
+gives the same timeout. The setup is now repeated if the coordinator's term has changed. Without an election, the timeout still fails it.

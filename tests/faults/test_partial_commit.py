@@ -7,12 +7,14 @@ from decimal import Decimal
 
 import pytest
 
+from stickystats.cluster.monitoring.status import get_cluster_status
 from tests.faults.relay import route_through_relays
 from tests.support import ages
 from tests.support.api import check_pending, wait_until_ready
 from tests.support.network import start_network, wait_until
 
 SITE_COUNT = 40
+MAX_SETUP_COUNT = 5
 LAST_SITE, SECOND_LAST_SITE = "site-40", "site-39"
 
 
@@ -59,15 +61,17 @@ def wait_for_states(network, statistic, state, exceptions):
     return expected
 
 
-@pytest.mark.parametrize("victims", ["leader", "every_replica"])
-@pytest.mark.parametrize("phase", ["prepared", "committed"])
-def test_coordinator_dies_one_site_short(gated_network, phase, victims):
-    network, gates = gated_network
-    coordinators = network.get_names("coordinator")
-    ages.request_new_counts(network)  # Every site is connected.
-    charged_before = Decimal(ages.get_settled_budgets(network)[LAST_SITE]["charged"])
-    statistic = ages.create_new_count()
+def get_coordinator_term(network):
+    statuses = get_cluster_status(network.directory / "coordinator")
+    return max(status.details.get("term", 0) for status in statuses)
 
+
+def stop_one_site_short(network, gates, phase):
+    """Return a new statistic, its release id and its draws' states, or None after an election.
+
+    Only the leader's memory has the last site's vote, and a successor cannot ask through its gate.
+    """
+    statistic, term = ages.create_new_count(), get_coordinator_term(network)
     first_site = LAST_SITE if phase == "prepared" else SECOND_LAST_SITE
     gates[first_site].clear()
     release_id = check_pending(network.request_release([statistic], wait_s=0))["id"]
@@ -76,7 +80,33 @@ def test_coordinator_dies_one_site_short(gated_network, phase, victims):
         # The last site has voted, and will not get the commit that the final vote starts.
         gates[LAST_SITE].clear()
         gates[SECOND_LAST_SITE].set()
-        expected = wait_for_states(network, statistic, "charged", {LAST_SITE: "reserved"})
+        expected = dict.fromkeys(network.sites, "charged") | {LAST_SITE: "reserved"}
+        wait_until(
+            lambda: (
+                get_draw_states(network, statistic) == expected
+                or get_coordinator_term(network) != term
+            ),
+            description=f"39 sites have committed in term {term}",
+        )
+        if get_draw_states(network, statistic) != expected:
+            gates[LAST_SITE].set()
+            wait_for_states(network, statistic, "charged", {})
+            return None
+    return statistic, release_id, expected
+
+
+@pytest.mark.parametrize("victims", ["leader", "every_replica"])
+@pytest.mark.parametrize("phase", ["prepared", "committed"])
+def test_coordinator_dies_one_site_short(gated_network, phase, victims):
+    network, gates = gated_network
+    coordinators = network.get_names("coordinator")
+    for _ in range(MAX_SETUP_COUNT):
+        ages.request_new_counts(network)  # Every site is connected.
+        charged_before = Decimal(ages.get_settled_budgets(network)[LAST_SITE]["charged"])
+        if setup := stop_one_site_short(network, gates, phase):
+            break
+    assert setup, f"an election interrupted each of {MAX_SETUP_COUNT} setups"
+    statistic, release_id, expected = setup
     for name in coordinators:
         check_pending(network.get_release(release_id, wait_s=0, node=name))
 
