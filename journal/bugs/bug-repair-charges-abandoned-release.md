@@ -9,7 +9,13 @@ The note on seed 10080881 describes the same order of events.
 settlement was logged. The repair infers an abandonment from the aborts of two sites that have committed. Here the others were in
 doubt, and had no commit. The two rollbacks only started the repair; `network repair` does the same without any.
 
-**Fix.** The log has the fact. When `CopyReleases` applies, a charge without a document costs no quota if its attempt is decided, unsettled at
+**Fix.** The log has the fact. When `CopyReleases` applies, a charge costs no quota if its attempt is decided, unsettled at
 that site and exempt. Leaving the charge to the settlement would not do, since a rollback can lose a settlement that the site has forgotten.
 
-**Test.** `test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota`. **Cost.** None. It applies from `rules_version` 3.
+The first fix still charged a release whose document the repair recovered. Seed 63100290 of `repairs_with_drops` at cbf5e2d6 showed that the
+quota then depended on whether the repair or the settlement came first.
+
+**Tests.** `test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota` and
+`test_late_document_of_an_abandoned_release_costs_no_quota_before_the_settlement`.
+
+**Cost.** None. It applies from `rules_version` 3.

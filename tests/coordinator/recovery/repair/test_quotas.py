@@ -258,3 +258,18 @@ def test_repair_recovers_what_a_restore_by_version_050_lost(coordinator, monkeyp
     assert coordinator.recover_history() == [] and not coordinator.machine.state.rollback_id
     assert coordinator.read_document(release_id) == document
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+def test_late_document_of_an_abandoned_release_costs_no_quota_before_the_settlement():
+    coordinator = create_pooled_coordinator()
+    release_id = commit_without_document(coordinator, lambda: admit_count(coordinator, "pooled"))
+    # The repair infers an abandonment only from the aborts of two sites.
+    with coordinator.withhold_calls(Abort, DROPPED_SITE, REMAINING_SITES[0]):
+        reboot_coordinator(coordinator, coordinator.copy_disks())
+        drop_site(coordinator, (release_id,))
+        coordinator.settle_messages()
+        request_repair(coordinator, DROPPED_SITE)
+        assert coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
+        assert coordinator.read_document(release_id)
+    finish_repair(coordinator)
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]

@@ -86,7 +86,7 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
 
 def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
     """A dropped site's commit names the payer from before the operator abandoned the release."""
-    if release.document or machine.state.rules_version < 3:
+    if machine.state.rules_version < 3:
         return False
     sites = (machine.state.sites[name] for name in release.snapshots)
     number = release.origin.attempt
