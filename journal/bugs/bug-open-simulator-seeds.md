@@ -119,6 +119,10 @@ pinned snapshot with the same definitions, which the document's attempt supersed
 a strict subset of its snapshots. `test_pinned_checks.py` has the cases.
 With a planted bug that ignores every pin, the new check fails 26 of seeds 0 to 39 of `drops`, and the old one none.
 
+Seed 63200109 of `reboots_with_drops_and_rollback` at cbf5e2d6 was another error of the checker. The coordinator rebooted while its
+override was still set, which overrides the quorum again. A site rebooted during each override, and asked for two accounts, as documented.
+The checker allowed one per rollback of the disks. It now also counts each repeated override that the log shows.
+
 ## Four seeds of 0.7.0
 
 These are swarm seeds of 3f60734f, each with a rollback of the coordinator and of a site.

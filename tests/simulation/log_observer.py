@@ -129,7 +129,9 @@ class LogObserver:
             return
         self._counters["epoch started"] += 1
         is_override = state.incarnation_term - self._term > OVERRIDE_TERM_INCREMENT // 2
-        self._epoch_count += not (is_override and self._has_epoch)
+        is_repeated_override = is_override and self._has_epoch
+        world.coordinator.repeated_override_count += is_repeated_override
+        self._epoch_count += not is_repeated_override
         self._has_epoch = True
         # A site can later reveal that an earlier rollback had taken the same epoch number.
         has_cause = self._epoch_count <= world.coordinator.rollback_count

@@ -26,7 +26,8 @@ def count_permitted_accounts(group):
                 needs_restore = decode_state(previous.state, SiteState).missing_position is not None
                 account_count += is_unchecked or needs_restore
             is_unchecked, rollback_id = is_unchecked and not entry.is_final, entry.rollback_id
-    return min(account_count, group.world.coordinator.rollback_count)
+    coordinator = group.world.coordinator
+    return min(account_count, coordinator.rollback_count + coordinator.repeated_override_count)
 
 
 def count_accounts(group, dataset):
