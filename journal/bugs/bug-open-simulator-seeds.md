@@ -123,6 +123,10 @@ Seed 63200109 of `reboots_with_drops_and_rollback` at cbf5e2d6 was another error
 override was still set, which overrides the quorum again. A site rebooted during each override, and asked for two accounts, as documented.
 The checker allowed one per rollback of the disks. It now also counts each repeated override that the log shows.
 
+So was seed 62016204 of `outages_with_restore` at 648d88a1. A site was dropped from ben's decided attempt, refunded it and returned. Cho's
+attempt was the next to be decided, and rightly paid. No entry closes a superseded attempt, so the model took ben's as open at cho's decision,
+and expected the first publisher to pay. It now ignores an attempt from which that site was dropped, and still expects exactly one payer.
+
 ## Four seeds of 0.7.0
 
 These are swarm seeds of 3f60734f, each with a rollback of the coordinator and of a site.

@@ -554,7 +554,10 @@ class Model:
         for attempt in sorted(attempts, key=lambda item: item.decision_index):
             if any(attempt is item for item in chain):
                 break
-            if not attempt.call.supersedes and attempt.earlier_numbers.isdisjoint(first_attempts):
+            if not attempt.call.supersedes and all(
+                self._was_dropped_between(name, first_attempts[key].roster, attempt.roster)
+                for key in attempt.earlier_numbers & first_attempts.keys()
+            ):
                 first_attempts[attempt.call.attempt] = attempt
         payers = {published.call.analyst}
         for first in (first_attempts[key] for key in first_attempts if key in earlier_numbers):
@@ -563,6 +566,13 @@ class Model:
             if self._has_open_decision(first.call.analyst, draw[1]):
                 payers.add(first.call.analyst)  # The decision names an analyst, not an attempt.
         return payers
+
+    def _was_dropped_between(self, name, roster, later_roster):
+        """An attempt on `roster` has then ended at that site, although no entry closes it."""
+        return any(
+            roster.version < item.version < later_roster.version and name not in item.site_names
+            for item in self.active_rosters
+        )
 
     def _has_open_decision(self, analyst, definition):
         attempts = filter(None, map(self.attempts.get, self.decided_numbers - self.closed_numbers))
