@@ -9,8 +9,13 @@
 **Fix.** A site with an unused, unexpired invitation is awaited like a dropped one, until it has joined again and is repaired, or is removed.
 `network remove` now accepts every awaited site. Before, the status advised that command for a site that it refused as unknown.
 
-**Cost.** After a restore of a backup with an open invitation, an unknown id gets 503 until the operator acts. The status names the site.
+The first fix covered only restores and overrides. A second tester (a model) got the 404 on old disks, and for a site that had been removed and
+invited again. Now every epoch awaits the invited sites, and so does the restore of an earlier version's backup. On old disks that includes
+expired invitations, because the log's clock has advanced when the epoch starts.
+
+**Cost.** After a rollback to a state with an open invitation, an unknown id gets 503 until the operator acts. The status names the site.
 
 **What remains.** If the invitations are lost too, [no party can name the sites](../rollback-limits.md#information-that-no-party-holds).
 
-**Tests.** `test_unknown_release_waits_for_a_site_that_the_backup_had_only_invited`, `test_restore_admits_only_the_confirmed_sites`
+**Tests.** `test_unknown_release_waits_for_a_site_that_the_backup_had_only_invited`, `test_restore_admits_only_the_confirmed_sites`,
+`test_unknown_release_waits_for_an_invited_site_after_any_rollback`

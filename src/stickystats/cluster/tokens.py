@@ -16,6 +16,7 @@ from stickystats.cluster.network import OperatorClient
 from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.registry.sites import await_invited_sites
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.filesystem.presence import is_present
 from stickystats.protocol.state_format import decode_state, encode_state
@@ -53,6 +54,7 @@ def suspend_restored_tokens(data_directory: Path) -> CoordinatorState:
         if (checkpoint := database.open()) is None:
             raise ValueError("the backup has no checkpoint")
         state = decode_state(checkpoint.state, CoordinatorState)
+        await_invited_sites(state, state.time_ms)  # Also under the rules of an earlier version.
         record_rollback(state)
         database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
     # SQLite ignores a failed WAL checkpoint in `close`, and deletes the WAL only after a success.

@@ -144,6 +144,37 @@ def test_unknown_release_waits_for_a_site_that_the_backup_had_only_invited(coord
     assert coordinator.submit(command).refusal.code == "not_found"
 
 
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("site", ["site-x", ABSENT_SITE])
+def test_unknown_release_waits_for_an_invited_site_after_any_rollback(
+    coordinator, site, is_restore
+):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    coordinator.apply_command(commands.RemoveSite(ABSENT_SITE))
+    del coordinator.sites[ABSENT_SITE]
+    coordinator.apply_command(commands.InviteSite(site, b"authority", b"hash", 2**60))
+    with coordinator.roll_back_on_exit(is_restore, is_cold_start=True):
+        publish_documents(coordinator, [FIRST])
+    finish_repair(coordinator)
+    command = commands.CancelRelease(ADMINISTRATOR, bytes(32))
+    refusal = coordinator.submit(command).refusal
+    assert refusal.code == "unavailable" and site in refusal.detail
+    states = {item.name: item.state for item in describe_network(coordinator.machine, bool).sites}
+    assert states[site] == ("disconnected" if is_restore else "invited")
+    coordinator.apply_command(commands.RemoveSite(site))
+    assert coordinator.submit(command).refusal.code == "not_found"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no party names the later site")
+def test_release_of_a_site_that_was_invited_after_the_backup_is_not_denied(coordinator):
+    documents = lose_second_dataset(coordinator, (ABSENT_SITE,))
+    state = coordinator.machine.state
+    del state.sites[ABSENT_SITE]  # As if it had been invited after the backup.
+    state.outdated_sites.remove(ABSENT_SITE)
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, *documents)).refusal
+    assert refusal.code != "not_found"
+
+
 def test_request_after_a_lost_drop_names_the_change_to_repeat(coordinator):
     with coordinator.roll_back_on_exit():
         coordinator.change_roster(*SITE_NAMES[:2])

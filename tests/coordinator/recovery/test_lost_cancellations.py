@@ -5,11 +5,18 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.refusals import select_refusal
+from stickystats.coordinator.state.archive import is_outcome_unknown
 from stickystats.protocol.messages import Prepare
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, FIRST, SECOND, add_pending_request
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, create_admit_command
-from tests.support.repair import create_analysts, finish_repair, get_quota_charges, request_as
+from tests.support.repair import (
+    commit_without_document,
+    create_analysts,
+    finish_repair,
+    get_quota_charges,
+    request_as,
+)
 from tests.support.rollbacks import RestorableCoordinator
 
 CALL = commands.Call(bytes(16))
@@ -94,6 +101,62 @@ def test_release_that_was_requested_again_and_published_is_recovered(coordinator
     finish_repair(coordinator)
     assert document and coordinator.read_document(release_id) == document
     assert get_quota_charges(coordinator, "ada", "ben") == ["0", "0.1"]
+
+
+@pytest.mark.parametrize("is_site_removed", [False, True])
+@pytest.mark.parametrize("saved_step_count", [0, 1, 2])
+def test_earlier_refusal_does_not_hide_a_lost_publication(
+    coordinator, saved_step_count, is_site_removed
+):
+    disks = [coordinator.copy_disks()]
+    release_id = add_pending_request(coordinator, "ada")
+    disks.append(coordinator.copy_disks())
+    cancel_release(coordinator, "ada", release_id)
+    disks.append(coordinator.copy_disks())
+    document = coordinator.read_document(request_as(coordinator, "ada", FIRST))
+    coordinator.boot_from_disks(disks[saved_step_count], True, ABSENT_SITE, is_cold_start=False)
+    finish_repair(coordinator, ABSENT_SITE)
+    coordinator.submit(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
+    coordinator.settle_messages(ABSENT_SITE)
+    for name in SITE_NAMES[:2]:
+        [approval] = coordinator.list_approvals(name)
+        coordinator.sites[name].submit(approval.create_command(None))
+    finish_repair(coordinator, ABSENT_SITE)
+    coordinator.machine.admission.gate.check_dataset(DATASET)
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+    refusal = coordinator.submit(commands.CancelRelease("ada", release_id)).refusal
+    assert refusal.code == "unavailable" and ABSENT_SITE in refusal.detail
+    assert is_outcome_unknown(coordinator.machine.get_visible_release(release_id))
+    if is_site_removed:
+        assert coordinator.submit(commands.RemoveSite(ABSENT_SITE)).refusal is None
+        coordinator.machine.admission.gate.check_unknown_release()
+        assert is_outcome_unknown(coordinator.machine.get_visible_release(release_id))
+    else:
+        finish_repair(coordinator)
+        assert document and coordinator.read_document(release_id) == document
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize("analysts", [("ada", "ben"), ("ben", "ada")])
+def test_key_stays_free_if_the_release_continued_for_another_requester(
+    coordinator, analysts, is_published
+):
+    def submit_request(analyst, query):
+        return coordinator.submit(create_admit_command(analyst, [query], idempotency_key="key"))
+
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        [release_id] = {submit_request(analyst, FIRST).release_id for analyst in analysts}
+        coordinator.settle_messages()
+    with coordinator.roll_back_on_exit():
+        cancel_release(coordinator, "ada", release_id)
+        if is_published:
+            finish_repair(coordinator)
+        else:
+            commit_without_document(coordinator, lambda: finish_repair(coordinator))
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    assert submit_request("ada", SECOND).refusal is None
+    assert submit_request("ben", SECOND).refusal.code == "idempotency_conflict"
 
 
 def test_cancellation_of_an_aborted_request_survives_a_second_rollback(coordinator):

@@ -14,6 +14,7 @@ from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.commands import ConfirmSite
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Sweep
+from stickystats.coordinator.state.registry.sites import await_invited_sites
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import hash_fields
 
@@ -29,6 +30,8 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
     state.rollback_id = hash_fields("rollback", state.fence_id)
     state.analyst_sessions.clear()  # As in `record_cold_start`.
     state.skipped_sites = []
+    if state.rules_version >= 3:  # On old disks, `time_ms` has advanced since the boot.
+        await_invited_sites(state)
     close_datasets(state, site_epoch)
     if (check := state.get_open_check()) is not None:
         check.has_rollback_id = True

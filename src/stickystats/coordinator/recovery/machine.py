@@ -8,6 +8,7 @@ from stickystats.coordinator.recovery.repair.cancellations import recover_cancel
 from stickystats.coordinator.recovery.repair.entries import (
     copy_releases,
     finish_repair,
+    record_lost_commits,
     request_repair,
 )
 from stickystats.coordinator.recovery.repair.registry import (
@@ -113,6 +114,8 @@ class RecoveryMachine(CoordinatorMachine):
                 self._activate_held_rosters()
             case commands.RecoverCancellations():
                 recover_cancellations(self, command)
+            case commands.RecordLostCommits():
+                record_lost_commits(self, command)
             case commands.FinishRepair():
                 finish_repair(self.state, command)
                 self._retry_after_report()

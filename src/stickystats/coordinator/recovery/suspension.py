@@ -6,7 +6,7 @@ from stickystats.coordinator.state.commands import ConfirmSites, RemoveSite
 from stickystats.coordinator.state.model import CoordinatorState, Rollback
 from stickystats.coordinator.state.registry.revocations import track_revocations
 from stickystats.coordinator.state.registry.sign_on import disable_sign_on
-from stickystats.coordinator.state.registry.sites import remove_site
+from stickystats.coordinator.state.registry.sites import await_invited_sites, remove_site
 
 
 def record_rollback(state: CoordinatorState) -> None:
@@ -16,13 +16,8 @@ def record_rollback(state: CoordinatorState) -> None:
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     disable_sign_on(state)
-    if state.rules_version >= 3:  # Lost entries can have joined these sites to a lost dataset.
-        invited_sites = [
-            name
-            for name, item in state.invitations.items()
-            if not item.is_used and item.expires_ms > state.time_ms and name not in state.sites
-        ]
-        state.awaited_sites = sorted({*state.awaited_sites, *invited_sites})
+    if state.rules_version >= 3:
+        await_invited_sites(state, state.time_ms)
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
     state.offer_version += 1
 

@@ -93,6 +93,8 @@ class RefusedRelease(Message, frozen=True, tag=3):
         tuple[str, ...]
     ] = ()  # Of this and earlier refusals. Since `rules_version` 3.
     dataset: Since8[str] = ""  # Set together with `requesters`.
+    # Lost entries requested it again, and can have published it. The id then counts as unknown.
+    has_lost_commit: Since8[bool] = False
 
     @property
     def is_retryable(self) -> bool:
@@ -102,6 +104,10 @@ class RefusedRelease(Message, frozen=True, tag=3):
 
 
 ClosedRelease = Saved | Redirect | RefusedRelease
+
+
+def is_outcome_unknown(release: ClosedRelease | None) -> bool:
+    return release is None or (isinstance(release, RefusedRelease) and release.has_lost_commit)
 
 
 class CatalogueEntry(Message, frozen=True):
@@ -316,8 +322,8 @@ class Archive:
     def put_refusal(self, release_id: bytes, release: RefusedRelease) -> None:
         fields = _omit_empty_end(*astuple(release.refusal))
         head = (RefusedRelease.__struct_config__.tag, fields, release.personal_refusals)
-        tail = (release.requesters, release.dataset)
-        record = (*head, *tail) if release.requesters else _omit_empty_end(*head)
+        tail = (release.requesters, release.dataset, *([True] if release.has_lost_commit else []))
+        record = (*head, *tail) if any(tail) else _omit_empty_end(*head)
         self._records.put(_RELEASE + release_id, encode(record))
 
     def list_refused_requesters(self, release_id: bytes) -> tuple[str, ...]:

@@ -408,6 +408,12 @@ class RecoverCancellations(Message, frozen=True, tag=310):
     cancellations: tuple[Cancellation, ...]
 
 
+class RecordLostCommits(Message, frozen=True, tag=380):
+    """Sites have committed these releases in lost attempts, and the repair has no document."""
+
+    release_ids: tuple[bytes, ...]
+
+
 class RecoveredRelease(Message, frozen=True):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
@@ -468,6 +474,7 @@ Command = (
     | CopyReleases
     | FinishRepair
     | RecoverCancellations
+    | RecordLostCommits
     | RecoverReleases
     | FinishRecovery
     | InviteSite

@@ -74,7 +74,8 @@ class CoordinatorMachine:
         """As `get_release`, but for clients a cancelled release ends before its abort does."""
         release = self.get_release(release_id)
         if isinstance(release, Request) and not release.active_requesters:
-            return RefusedRelease(CANCELLED_REFUSAL, release.delivery.personal_refusals)
+            refusals, is_lost = release.delivery.personal_refusals, release.delivery.has_lost_commit
+            return RefusedRelease(CANCELLED_REFUSAL, refusals, has_lost_commit=is_lost)
         return release
 
     def has_outcome(self, call: commands.Call | None) -> bool:

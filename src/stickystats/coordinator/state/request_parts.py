@@ -48,6 +48,7 @@ class Delivery(msgspec.Struct, forbid_unknown_fields=True):
     deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
     successor_id: Since8[bytes] = b""  # Of a recovered release, to which the abort redirects.
     call_ids: Since8[dict[str, tuple[bytes, ...]]] = {}  # By analyst, for a `Cancellation`.
+    has_lost_commit: Since8[bool] = False  # Of another attempt; as in `RefusedRelease`.
 
     def add_call_ids(self, analyst: str, call_ids: tuple[bytes, ...]) -> None:
         merged_ids = tuple(dict.fromkeys(self.call_ids.get(analyst, ()) + call_ids))

@@ -43,6 +43,7 @@ from stickystats.coordinator.state.archive import (
     RefusedRelease,
     Saved,
     get_idempotency_id,
+    is_outcome_unknown,
 )
 from stickystats.coordinator.state.commands import (
     Admit,
@@ -398,7 +399,7 @@ class ReleaseHandlers:
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
             if is_poll:  # A revocation that precedes the release's end has been applied too.
                 self._authenticator.check_local_token(caller.token_hash)
-        if release is None:
+        if release is None or (is_poll and is_outcome_unknown(release)):
             self._backend.machine.admission.gate.check_unknown_release()
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):

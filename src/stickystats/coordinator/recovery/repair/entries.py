@@ -3,12 +3,15 @@
 from collections import Counter, defaultdict
 from itertools import chain
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state.accounting.budgets import SiteAmounts
-from stickystats.coordinator.state.archive import Network, NetworkRecord, Saved
+from stickystats.coordinator.state.archive import Network, NetworkRecord, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import (
     CopiedRelease,
     CopyReleases,
     FinishRepair,
+    RecordLostCommits,
     SettleAttempts,
 )
 from stickystats.coordinator.state.drops.settlement import is_unsettled_and_exempt
@@ -82,6 +85,25 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         for payer in filter(None, costs):
             amounts = SiteAmounts(tuple(costs[payer]), 0, costs[payer])
             machine.admission.ledger.quotas.add_charge(payer, release.dataset, roster_id, amounts)
+
+
+def has_outdated_refusal(machine: CoordinatorMachine, release_id: bytes) -> bool:
+    """Return whether a release with a lost commit is refused, or will be by the epoch's sweep."""
+    if (request := machine.state.requests.get(release_id)) is not None:
+        is_open = machine.state.datasets[request.dataset].is_open
+        return not (is_open or request.is_decided or request.delivery.has_lost_commit)
+    release = machine.archive.get_release(release_id)
+    return isinstance(release, RefusedRelease) and not release.has_lost_commit
+
+
+def record_lost_commits(machine: CoordinatorMachine, command: RecordLostCommits) -> None:
+    for release_id in command.release_ids:
+        if not has_outdated_refusal(machine, release_id):
+            continue
+        if (request := machine.state.requests.get(release_id)) is not None:
+            request.delivery.has_lost_commit = True
+        elif isinstance(release := machine.archive.get_release(release_id), RefusedRelease):
+            machine.archive.put_refusal(release_id, replace(release, has_lost_commit=True))
 
 
 def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:

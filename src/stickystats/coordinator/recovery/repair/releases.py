@@ -14,7 +14,10 @@ from msgspec.structs import replace
 from stickystats.coordinator.commit.assembly.assignment import OrderedRelease, create_assembly_job
 from stickystats.coordinator.recovery.repair.charges import create_copies, find_decision
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
-from stickystats.coordinator.recovery.repair.entries import has_uncharged_draws
+from stickystats.coordinator.recovery.repair.entries import (
+    has_outdated_refusal,
+    has_uncharged_draws,
+)
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
 from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.recovery.repair.tasks import (
@@ -24,13 +27,14 @@ from stickystats.coordinator.recovery.repair.tasks import (
     wait_for_result,
 )
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases
+from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases, RecordLostCommits
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.protocol import repair_messages as recovery
 from stickystats.query.statistics.codec import decode_without_filter
 
 MAX_BATCH_BYTES = 800_000  # Of definitions and values. A batch ends with the one that reaches it.
 MAX_CONCURRENT_BATCHES = 4  # That are being sealed or assembled.
+MAX_ENTRY_RELEASE_IDS = 4096
 MAX_ASSEMBLY_COUNT = 3  # Per batch. A worker can fail, but a faulty site must not block the run.
 ASSEMBLY_FAILURE = "a coordinator's worker has failed, or a site's reply is invalid"
 REPEAT_TIMEOUT_MS = 300_000.0  # Then the site's datasets open, and the next run continues.
@@ -61,6 +65,7 @@ class ReleaseCopier:
         self._networks = NetworkFinder(run)
         self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
         self._timeout_causes: dict[tuple[str, str], str] = {}  # Of repeats, by site and dataset.
+        self._committed_ids: set[bytes] = set()  # Of lost releases that no site has denied.
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
 
     def copy_releases(self, sites: list[str], ready_sites: list[str]) -> Task[None]:
@@ -88,6 +93,7 @@ class ReleaseCopier:
             copies = [copy for copy in copies if not is_replaced(copy.lost.attempts)]
             yield from self._log_groups({key: copies})
         self._run.failed_sites |= reader.truncated_sites
+        yield from self._log_lost_commits()
         for old_id, new_id in reader.successors.release_ids.items():
             request = self._state.requests.get(old_id)
             if request is not None and request.delivery.successor_id:
@@ -97,6 +103,18 @@ class ReleaseCopier:
                     f"release {old_id.hex()} no longer redirects to {new_id.hex()}; "
                     "its analyst needs the latter id"
                 )
+
+    def _log_lost_commits(self) -> Task[None]:
+        """A refusal from before such a commit would report a paid release as free."""
+        if self._state.rules_version < 3:
+            return
+        committed_ids = self._committed_ids.union(self._reader.successors.release_ids)
+        release_ids = sorted(
+            filter(partial(has_outdated_refusal, self._run.machine), committed_ids)
+        )
+        for start in range(0, len(release_ids), MAX_ENTRY_RELEASE_IDS):
+            batch = tuple(release_ids[start : start + MAX_ENTRY_RELEASE_IDS])
+            yield from self._run.submit_command(RecordLostCommits(batch))
 
     def _copy_window(self, window: list[LostRelease], postponed: _Groups) -> Task[None]:
         reader = self._reader
@@ -144,9 +162,11 @@ class ReleaseCopier:
     def _check_document(self, lost: LostRelease, network: FoundNetwork | None) -> bytes:
         """Return the roster id if the document can be assembled. Otherwise report the cause."""
         run, state, reader = self._run, self._state, self._reader
-        attempts = (record.attempt for record in lost.records.values())
+        attempts = [record.attempt for record in lost.records.values()]
         if not lost.release_id or all(map(self._is_ended_by_drop, attempts)):
             return b""
+        if not all(map(self._archive.has_unsettled_attempt, attempts)):  # Or its refusal is later.
+            self._committed_ids.add(lost.release_id)
         if network is None:
             if any(record.is_restored for record in lost.records.values()):
                 cause = "no connected site has their network snapshot"
@@ -158,6 +178,7 @@ class ReleaseCopier:
             denying_sites := missing_sites
             & reader.listed_sites - run.failed_sites - reader.truncated_sites
         ):
+            self._committed_ids.discard(lost.release_id)
             if denying_sites <= reader.sites_with_lost_time:
                 run.add_notice(
                     f"{min(denying_sites)} was rolled back too, and lacks commits that other sites "

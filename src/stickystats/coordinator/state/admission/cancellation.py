@@ -16,7 +16,7 @@ from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.accounting.quotas import Quotas
 from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
-from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved
+from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved, is_outcome_unknown
 from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
 from stickystats.protocol.messages import (
@@ -60,7 +60,7 @@ class Cancellations:
         """Raise `Refused` if the outcome of a cancellation could depend on lost entries."""
         if (request := self._state.requests.get(release_id)) is not None:
             self._gate.check_dataset(request.dataset)
-        elif (release := self._archive.get_release(release_id)) is None:
+        elif is_outcome_unknown(release := self._archive.get_release(release_id)):
             self._gate.check_unknown_release()
         elif not isinstance(release, Saved):
             self._gate.check_all_datasets()
@@ -116,7 +116,8 @@ class Cancellations:
                 return  # The request was admitted or decided since the epoch.
             with self._queue.update_request(request):
                 self._defer_cancellations(request, [analyst])
-            return
+                self._release_keys(request, [analyst])  # Also if another requester publishes it.
+            return self._release_aborted_keys(release_id, analyst, is_administrator=False)
         release = self._archive.get_release(release_id) or RefusedRelease(aborted_refusal)
         if isinstance(release, RefusedRelease) and release.is_retryable:
             requesters = tuple(dict.fromkeys([*release.requesters, analyst]))

@@ -50,6 +50,8 @@ def refuse_request(
     if refusal.code != "unavailable" and state.rules_version >= 3:
         personal_refusals = _settle_aborted_keys(archive, request) | personal_refusals
     release = RefusedRelease(refusal, personal_refusals, tuple(dict.fromkeys(names)), dataset)
+    if request.delivery.has_lost_commit and not request.is_decided:
+        release = replace(release, has_lost_commit=True)
     archive.put_refusal(request.release_id, release)
     archive.clear_inherited_contexts(request.release_id)
     if refusal.code == "unavailable":

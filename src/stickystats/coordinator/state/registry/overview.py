@@ -73,7 +73,7 @@ def describe_network(
             overview.state, overview.invitation_expires_ms = "invited", invitation.expires_ms
         elif site is not None and site.authority:
             overview.state = "connected" if is_site_up(name) else "disconnected"
-        elif site is None:  # A rollback can have lost its joining, and `network remove` needs it.
+        elif site is None or site.is_authority_lost:  # A rollback can have lost its joining.
             overview.state = "disconnected"
         sites.append(overview)
     return NetworkOverview(sites, [_describe_dataset(machine, name) for name in state.datasets])

@@ -12,7 +12,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import Analyst, CoordinatorState
 from stickystats.coordinator.state.registry.analysts import Analysts
 from stickystats.coordinator.state.registry.sign_on import demote_analyst, disable_sign_on
-from stickystats.coordinator.state.registry.sites import remove_site
+from stickystats.coordinator.state.registry.sites import await_invited_site, remove_site
 from stickystats.protocol.messages import MAX_REVOCATION_IDS, REVOCATION_ID_BYTES
 from stickystats.query.identity import hash_fields
 
@@ -71,6 +71,8 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
     for name, invitation in list(state.invitations.items()):
         if not invitation.is_used and _get_site_id(state, name, b"invitation") in lost_ids:
             del state.invitations[name]
+            if state.rules_version >= 3:  # Using an invitation revokes it too.
+                await_invited_site(state, name)
     for name, site in state.sites.items():
         certificates = _split_certificates(site.authority)
         retained = [pem for pem in certificates if _get_site_id(state, name, pem) not in lost_ids]

@@ -104,5 +104,20 @@ def remove_site(
         site.authority, site.is_authority_lost = b"", False
 
 
+def await_invited_sites(state: CoordinatorState, lost_since_ms: int = 0) -> None:
+    """Lost entries can have used any invitation that had not expired at `lost_since_ms`."""
+    for name, invitation in state.invitations.items():
+        if not invitation.is_used and invitation.expires_ms > lost_since_ms:
+            await_invited_site(state, name)
+
+
+def await_invited_site(state: CoordinatorState, name: str) -> None:
+    """Make an unknown release id wait for a site that can have joined a lost dataset."""
+    if (site := state.sites.get(name)) is None:
+        state.awaited_sites = sorted({*state.awaited_sites, name})
+    elif not site.authority:  # It was invited again after its removal.
+        site.is_authority_lost = True
+
+
 def is_removed(site: Site) -> bool:
     return not site.authority and not site.is_authority_lost
