@@ -442,7 +442,12 @@ class Analysts:
             if kind == "expire":
                 await asyncio.sleep(expiry.timestamp() + MAX_CLOCK_ERROR_S - time.time())
             else:
-                await call_api("POST" if kind == "replace" else "DELETE")
+                start_s = self._writer.get_time_s()
+                try:
+                    await call_api("POST" if kind == "replace" else "DELETE")
+                finally:  # The end of the load can interrupt a call that takes effect.
+                    end_s = self._writer.get_time_s()
+                    self._writer.write_event(Action("token", REVOKED_ANALYST, kind, start_s, end_s))
             await asyncio.gather(
                 *(
                     self.post_request(request, REVOKED_ANALYST, url=url, has_revoked_token=True)

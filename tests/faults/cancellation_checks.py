@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from tests.faults.analysts import ADMINISTRATOR
+from tests.faults.analysts import ADMINISTRATOR, REVOKED_ANALYST
 from tests.faults.history import History, is_rejected
-from tests.faults.record import Call, Cancellation
+from tests.faults.record import Action, Call, Cancellation
 
 
 def check_cancellations_take_effect(history: History) -> Iterator[str]:
@@ -40,7 +40,20 @@ def has_cancellation(history: History, call: Call, posts: list[Call]) -> bool:
     )
 
 
-def _is_shared(history: History, cancellation: Cancellation, read: Call) -> bool:
+def has_revocation(history: History, call: Call, posts: list[Call]) -> bool:
+    """Return whether a revoked token can have caused the `cancelled` refusal of `call`."""
+    return any(
+        history.may_be_open(post, action.start_s, action.end_s)
+        for action in history.actions["token", REVOKED_ANALYST]
+        if action.value == "delete" and action.start_s < call.end_s
+        if call.analyst == REVOKED_ANALYST
+        or (call.method == "GET" and not _is_shared(history, action, call))
+        for post in posts
+        if post.analyst == REVOKED_ANALYST and post.start_s < call.end_s
+    )
+
+
+def _is_shared(history: History, cancellation: Cancellation | Action, read: Call) -> bool:
     """Return whether the reader's own request was pending, so that the release had to continue."""
     return not history.may_be_rolled_back(cancellation.start_s, read.end_s) and any(
         (post.method, post.analyst, post.status) == ("POST", read.analyst, 202)

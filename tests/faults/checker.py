@@ -120,13 +120,28 @@ def check_invalid_requests_are_rejected(history: History) -> Iterator[str]:
             yield f"a syntax error was not reported: {call}"
 
 
+def _is_estimate_of_lost_release(history: History, estimate: Estimate) -> bool:
+    """Between a loss by both sides and the republication, the release is new again."""
+    if (loss := history.forgotten_losses.get(estimate.release_id)) is None:
+        return False
+    loss_s, is_pooled = loss
+    republished = history.releases.get(estimate.release_id)
+    if estimate.start_s < loss_s or (republished and republished.first_seen_s < estimate.start_s):
+        return False
+    if estimate.status != 200:  # Its network snapshot can be lost too.
+        return (estimate.status, estimate.fields.get("code")) == (404, "not_found")
+    if estimate.fields.get("id") != estimate.release_id:
+        return is_pooled  # A steward's later `max_colluding` gives the request another id.
+    return estimate.fields.get("saved") is False
+
+
 def check_estimates_find_saved_releases(history: History) -> Iterator[str]:
     """After any client has a document, every replica estimates it as saved, free and allowed."""
     for estimate in history.record.select_events(Estimate):
         expected = {"id": estimate.release_id, "saved": True, "cost": "0", "refusals": []}
         actual = {name: estimate.fields.get(name) for name in expected}
         may_be_lost = history.overlaps_action("repair", estimate.start_s, estimate.start_s)
-        may_be_lost |= estimate.release_id in history.forgotten_ids
+        may_be_lost |= _is_estimate_of_lost_release(history, estimate)
         if estimate.status not in (0, 429, 503) and actual != expected and not may_be_lost:
             yield f"the release was saved, but then: {estimate}"
 

@@ -101,7 +101,8 @@ class History:
             if not self.overlaps_action("repair", sample.start_s, sample.end_s)
         ]
         self.forgotten_releases: dict[str, Release] = {}  # See `_forget_document`.
-        self.forgotten_ids: set[str] = set()  # Also those of which clients had only the totals.
+        # By id, also if clients had only the totals: when it was lost, and whether it is pooled.
+        self.forgotten_losses: dict[str, tuple[float, bool]] = {}
         self.pinnable_releases: dict[str, Release] = {}  # By network snapshot id: one that has it.
         self._first_seen_times_s: dict[str, float] = {}
         calls = sorted(record.select_events(Call), key=lambda call: call.end_s)
@@ -273,10 +274,11 @@ class History:
         if not losses:
             return call
         release = self._decode_release(call)
-        if all(loss.site not in release.snapshots for loss in losses):
+        if not (losses := [loss for loss in losses if loss.site in release.snapshots]):
             return call
         self.pinnable_releases[release.document["snapshot"]] = release
-        self.forgotten_ids.add(release.id)
+        is_pooled = read_mechanism(release.definitions[0]) is not None
+        self.forgotten_losses.setdefault(release.id, (min(x.end_s for x in losses), is_pooled))
         if call.document_digest is not None:
             self.forgotten_releases.setdefault(release.id, release)
         fields = {"document_digest": None, "totals_digest": None, "fields": {"id": call.release_id}}

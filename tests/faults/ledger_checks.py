@@ -7,8 +7,8 @@ from decimal import Decimal
 from itertools import chain, pairwise, product
 
 from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
-from tests.faults.analysts import ADMINISTRATOR, REVOKED_ANALYST
-from tests.faults.cancellation_checks import has_cancellation
+from tests.faults.analysts import ADMINISTRATOR
+from tests.faults.cancellation_checks import has_cancellation, has_revocation
 from tests.faults.drift_checks import list_possible_drifts
 from tests.faults.history import History, is_forbidden, is_rejected
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
@@ -264,9 +264,7 @@ def _has_cause(history: History, call: Call, posts: list[Call], spent_costs) -> 
         changes = history.actions["roster", NETWORK][1:]
         return is_bound and any(change.start_s < call.end_s for change in changes)
     if code == "cancelled":
-        return has_cancellation(history, call, posts) or any(
-            post.analyst == REVOKED_ANALYST and post.start_s < call.end_s for post in posts
-        )
+        return has_cancellation(history, call, posts) or has_revocation(history, call, posts)
     if code == "rolled_back":
         return history.overlaps_action("repair", start_s, call.end_s)
     if code == "roster_changed":

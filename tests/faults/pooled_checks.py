@@ -92,7 +92,7 @@ def _may_raise_threshold(
 def _get_admission_start_s(history: History, refusal: Call) -> float:
     """A GET reads the outcome of its release's latest POST, and a POST can join an open request.
 
-    A POST before a drop can have opened it under another id, and a rollback can undo its end.
+    A POST before a drop can have opened it under another id. A rollback can lose the latest one.
     """
     posts = history.get_posts(refusal)
     admitted_posts = [
@@ -104,15 +104,38 @@ def _get_admission_start_s(history: History, refusal: Call) -> float:
     latest = refusal
     if refusal.method == "GET":
         latest = max(admitted_posts, key=lambda post: post.start_s, default=refusal)
+        for loss in reversed(history.get_actions("lost_log")):
+            if loss.start_s < latest.end_s and latest.start_s < loss.end_s < refusal.end_s:
+                saved_posts = [post for post in admitted_posts if post.end_s < loss.start_s]
+                earliest = min(admitted_posts, key=lambda post: post.start_s, default=latest)
+                latest = max(saved_posts, key=lambda post: post.start_s, default=earliest)
     return min(
         call.start_s
         for call in (latest, *posts)
-        if None in (call.release_id, latest.release_id)
-        or call.release_id == latest.release_id
-        or history.overlaps_action("drop", call.start_s, refusal.end_s)
         if call is latest
-        or history.may_be_open(call, latest.start_s, refusal.end_s)
-        or history.may_be_rolled_back(call.start_s, refusal.end_s)
+        or (
+            history.may_be_open(call, latest.start_s, refusal.end_s)
+            and (
+                None in (call.release_id, latest.release_id)
+                or call.release_id == latest.release_id
+                or _may_continue_as(history, call, latest, refusal.end_s)
+            )
+        )
+    )
+
+
+def _may_continue_as(history: History, post: Call, successor: Call, end_s: float) -> bool:
+    """Return whether a drop can have moved `post` to the request that `successor` found open."""
+    return any(
+        history.may_be_open(post, drop.start_s, drop.end_s)
+        and not any(
+            call.status in (200, 409)
+            and drop.end_s < call.start_s
+            and call.end_s < successor.start_s
+            for call in history.calls_by_release[successor.release_id]
+        )
+        for drop in history.get_actions("drop")
+        if drop.start_s < end_s
     )
 
 

@@ -31,7 +31,9 @@ ROSTER_CHANGE, DROP = (
 )
 REDIRECT = Call("GET", "ada", "url", 107, 108, 308, release_id="cd" * 32, fields={"id": RELEASE_ID})
 FIRST_REFUSAL = [create_post(50), create_change(52), create_refusal(55)]
+LOSS = Action("lost_log", NETWORK, "", 98, 104)
 ACCEPTED_CASES = {
+    "poll_after_a_lost_post": [*FIRST_REFUSAL, LOSS, POST, REFUSAL],
     "poll": [POST, CHANGE, REFUSAL],
     "post": [create_change(110.5), create_refusal(method="POST")],
     "joined_post": [POST, CHANGE, create_refusal(method="POST", release_id=None)],
@@ -42,6 +44,12 @@ ACCEPTED_CASES = {
     "successor": [create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL],
 }
 REJECTED_CASES = {
+    "post_after_a_rollback": [*FIRST_REFUSAL, LOSS, create_refusal(method="POST")],
+    "poll_of_post_after_a_rollback": [*FIRST_REFUSAL, LOSS, create_post(106), REFUSAL],
+    "resent_successor": [
+        *(create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL),
+        *(create_post(120), create_refusal(130)),
+    ],
     "no_change": [POST, REFUSAL],
     "earlier_change": [create_change(90), POST, REFUSAL],
     "later_change": [POST, create_change(120), REFUSAL],

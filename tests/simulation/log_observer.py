@@ -5,7 +5,7 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive, RefusedRelease
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.state_format import decode_state
-from tests.simulation.cancellations import CancellationChecker
+from tests.simulation.cancellations import CancellationChecker, RecoveryChecker
 from tests.simulation.direct import MemoryRecords
 from tests.simulation.fixtures import convert_amount, get_draw
 from tests.simulation.model import Model
@@ -19,6 +19,7 @@ class LogObserver:
         self._world, self._history, self._counters = world, history, world.counters
         self._document_parts = {}
         self._cancellation_targets = set()  # Release ids, and the names of revoked analysts.
+        self._recovered_cancellations = RecoveryChecker(world)
         self.load_history()
 
     def load_history(self):
@@ -27,6 +28,7 @@ class LogObserver:
         self._records = MemoryRecords(self._history.get_records(len(entries)))
         self._archive = Archive(self._records)
         self._cancellations = CancellationChecker()
+        self._recovered_cancellations.clear_expectations()
         self._unreported_sites = set()  # Since the latest cold start.
         self._epoch_count, self._has_epoch = 0, False  # Since the latest rollback.
         state = decode_state(entries[-1].state, CoordinatorState) if entries else CoordinatorState()
@@ -45,7 +47,10 @@ class LogObserver:
     def inspect_entry(self, entry, state):
         self._records.update(self._history.entries[-1].writes)
         for item in entry.entries if isinstance(entry, commands.CloseBatch) else [entry]:
-            self._inspect_command(getattr(item, "command", item), state)
+            command = getattr(item, "command", item)
+            self._inspect_command(command, state)
+            self._recovered_cancellations.inspect_command(command, state, self._archive)
+        self._recovered_cancellations.check_outcomes(state, self._archive)
         self._inspect_registry(state)
         self._inspect_epoch(state)
         self._inspect_catalogue(state)
@@ -89,9 +94,6 @@ class LogObserver:
                 self._world.models[command.dataset].abandoned_ids.update(command.release_ids)
             case commands.CancelRelease():
                 self._cancellation_targets.add(command.release_id)
-            case commands.RecoverCancellations():
-                self._counters["cancellation recovered"] += len(command.cancellations)
-                self._cancellation_targets.update(item.release_id for item in command.cancellations)
             case commands.SetToken(token_hash=None):
                 self._cancellation_targets.add(command.name)
             case commands.RecordColdStart():

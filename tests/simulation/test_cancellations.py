@@ -2,7 +2,10 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.repair import scheduler
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL, Cancellations
+from stickystats.coordinator.state.commands import RecoverCancellations
+from stickystats.protocol.messages import Cancellation
 from tests.simulation.runner import run_seeds
 from tests.simulation.test_simulation import MAX_SEARCHED_SEEDS, run_passing_seeds
 
@@ -41,3 +44,27 @@ def test_injected_bug_is_detected(monkeypatch, method_name, replacement, expecte
 
 def test_cancellations_are_recovered_after_a_rollback():
     assert run_passing_seeds(range(20), "cancellations_with_rollback")["cancellation recovered"]
+
+
+def ignore_cancellation(self, cancellation, refusal):
+    self._append_cancellation(cancellation)
+
+
+def fabricate_cancellations(run, sites):
+    for key, request in list(run.machine.state.requests.items()):
+        cancellation = Cancellation(key[:16], 0, request.dataset, key, request.analyst, ())
+        yield from run.submit_command(RecoverCancellations((cancellation,)))
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "replacement", "expected_message"),
+    [
+        (Cancellations, "recover_cancellation", ignore_cancellation, "had no effect"),
+        (scheduler, "copy_cancellations", fabricate_cancellations, "nobody sent"),
+        (scheduler, "copy_cancellations", lambda run, sites: (), "omitted a cancellation"),
+    ],
+)
+def test_injected_recovery_bug_is_detected(monkeypatch, owner, name, replacement, expected_message):
+    monkeypatch.setattr(owner, name, replacement)
+    results = (run_seeds([x], "cancellations_with_rollback") for x in range(MAX_SEARCHED_SEEDS))
+    assert any(expected_message in item.message for result in results for item in result[1])
