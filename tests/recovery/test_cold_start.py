@@ -424,6 +424,39 @@ def test_confirmed_cancellation_survives_old_disks(network, is_request_lost):
     assert network.get_budget("site-01")["charged"] == "0"
 
 
+def test_published_release_is_not_reported_as_cancelled_after_a_drop(create_network, tmp_path):
+    options = {"site_count": 3, "replica_count": 1, "coordinator_count": 1}
+    network = start_ages_network(create_network, tmp_path, **options)
+    absent_directory, statistics = network.directory / "site-03", [ages.create_new_count()]
+    processes.stop_cluster(absent_directory)
+    disks = save_group(network, "coordinator")
+    path = f"/v1/releases/{network.request_release(statistics, 0).json()['id']}"
+    assert network.call_api("DELETE", path).status == 204
+    network.start_all()
+    wait_until(lambda: network.request_release(statistics).status == 200)
+    document = network.call_api("GET", path).body
+    processes.stop_cluster(absent_directory)
+    roll_back_group(network, disks)
+    coordinator = network.directory / "coordinator"
+
+    def drop_absent_site():
+        run_command("network", "confirm-sites", coordinator, check=False)
+        arguments = ("--dataset", "people", "--drop", "site-03")
+        return not run_command("network", "roster", coordinator, *arguments, check=False).returncode
+
+    def request_after_approvals():
+        for site in ("site-01", "site-02"):
+            approve_all(network.directory / site)
+        return network.request_release([ages.create_new_count()]).status == 200
+
+    wait_until(drop_absent_site)
+    wait_until(request_after_approvals)
+    response = network.call_api("GET", path)
+    assert response.status == 503 and "site-03" in response.json()["detail"]
+    network.start_all()
+    wait_until(lambda: network.call_api("GET", path).body == document)
+
+
 def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_path):
     network = create_network(site_count=1, replica_count=1, coordinator_count=1)
     coordinator, site = network.directory / "coordinator", network.directory / "site-01"
@@ -440,3 +473,14 @@ def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_
     network.nodes = {node.name: node for node in list_nodes(network.directory)}
     network.start_all()
     wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the operator needs these routes")
+def test_lost_charges_are_not_reported_as_unspent(network):
+    disks = save_group(network, "coordinator")
+    assert request_count(network).status == 200
+    processes.stop_cluster(network.directory)
+    roll_back_group(network, disks)
+    wait_until(lambda: network.call_api("GET", "/v1/sites").status == 200)
+    response = network.call_api("GET", "/v1/datasets/people")
+    assert response.status == 503 or response.json()["sites"][0]["budget"]["charged"] != "0"

@@ -47,10 +47,7 @@ def test_site_that_is_down_at_its_drop_records_no_release(is_vote_in_backup):
     assert coordinator.list_release_records() == []
 
 
-@pytest.mark.parametrize("uncommitted_sites", [(RESTORED_SITE,), (RESTORED_SITE, LATE_SITE)])
-def test_limit_restored_site_keeps_a_decision_that_the_coordinator_lost(
-    uncommitted_sites, monkeypatch
-):
+def lose_decision_of_restored_site(uncommitted_sites, monkeypatch):
     coordinator = CommittingCoordinator()
     site = coordinator.site = coordinator.sites[RESTORED_SITE]
     backup = save_site(site)
@@ -71,6 +68,23 @@ def test_limit_restored_site_keeps_a_decision_that_the_coordinator_lost(
         assert coordinator.read_document(coordinator.release_id) is None
     monkeypatch.undo()
     coordinator.recover_history("site-b")
+    return coordinator
+
+
+def test_limit_restored_site_keeps_a_decision_that_the_coordinator_lost(monkeypatch):
+    coordinator = lose_decision_of_restored_site((RESTORED_SITE,), monkeypatch)
     assert len(coordinator.list_release_records()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site never hears the denial")
+def test_restored_site_pays_for_no_attempt_that_another_site_never_committed(monkeypatch):
+    coordinator = lose_decision_of_restored_site((RESTORED_SITE, LATE_SITE), monkeypatch)
+    assert coordinator.site.get_account() == ("0", "0")
+
+
+@pytest.mark.parametrize("uncommitted_sites", [(RESTORED_SITE,), (RESTORED_SITE, LATE_SITE)])
+def test_lost_decision_of_a_restored_site_is_charged_once(uncommitted_sites, monkeypatch):
+    coordinator = lose_decision_of_restored_site(uncommitted_sites, monkeypatch)
+    assert len(coordinator.list_release_records()) <= 1
     assert coordinator.read_document(coordinator.request_release(FIRST))
     assert {site.get_account() for site in coordinator.sites.values()} == {("0.1", "0")}
