@@ -16,7 +16,7 @@ definition were renamed, an old filter on `age` would silently read the column. 
 
 **Wrong guess.** The first attempt at the 500 stopped the site before the request, which a drop then refuses. The site must vote first.
 
-**Left.** Eras of events without an end, or an `UNTIL` that equals the start, are taken as meant.
+**Later.** [A review](bug-analyst-checks-were-partial.md) extended the rules on follow-up and on names.
 
 **Tests.** `tests/console/test_cohort_omop.py`, `test_outcome_needs_a_cohort_with_an_end`, `tests/query/events/test_ambiguous_input.py`
 and `test_tables_after_the_drop_of_the_only_site_with_a_new_category`. **Cost.** None.

@@ -151,3 +151,11 @@ def test_generated_name_has_one_meaning_in_a_release(page, network):
         expect(card.locator(".cells thead")).to_contain_text(result.axis_names[0])
     forecasts = network.call_api("POST", "/v1/estimates", body).json()["statistics"]
     assert "by condition2" in forecasts[1]["description"]
+
+
+def test_estimate_of_a_mean_names_its_defined_value(page, network):
+    statistic = {"kind": "mean", "column": "tests", "lower": 0, "upper": 9, "rho": "0.003"}
+    open_release(page, network, [statistic], define={"tests": "count(labs)"})
+    get_button(page, "Edit as new request").click()
+    page.get_by_label(re.compile("Expected rows", re.IGNORECASE)).fill("100")
+    expect(page.get_by_text("if a cell has 100 rows")).to_contain_text("with a value of value1")

@@ -17,7 +17,7 @@ from stickystats.cohorts.criteria import (
 )
 from stickystats.query.errors import InvalidRequest, call_at, quote_input
 from stickystats.query.events.compiler import COHORT_NAME as COHORT_NAME
-from stickystats.query.schema.model import Column
+from stickystats.query.schema.model import Column, Schema
 
 COHORT_FILTER = f"exists({COHORT_NAME})"
 OPEN_END = "DATE '9999-12-31'"
@@ -35,6 +35,12 @@ class Membership(NamedTuple):
     exit_text: str | None  # What the end of a cohort's event means. None if it has no end.
     # The first of these events is the entry record. Unlike the cohort's, it keeps its own `end`.
     entry_events: str = COHORT_NAME
+
+
+def format_default_end(schema: Schema) -> str:
+    """Return the alias and the clause that follow events for as long as `schema` allows."""
+    end = f"{ENTRY_ALIAS}.period_end" if schema.observation_periods else OPEN_END
+    return f"{ENTRY_ALIAS} UNTIL {end}"
 
 
 def translate_membership(design: model.Design, translator: CriterionTranslator) -> Membership:
@@ -62,7 +68,8 @@ def _translate_entry(
         days = entry.prior_days
         rule = f"have at least {format_count(days, 'day')} of observation before entry"
         rule = rule if days else "are under observation at entry"
-        rules.append(Clause(f"e.start - e.period_start >= {days}", f"Keep only those who {rule}"))
+        expression = f"{ENTRY_ALIAS}.start - {ENTRY_ALIAS}.period_start >= {days}"
+        rules.append(Clause(expression, f"Keep only those who {rule}"))
     elif entry.prior_days:
         raise InvalidRequest("entry: `prior_days` needs a dataset with observation periods")
     translate_group = partial(_translate_group, translator, columns)
@@ -77,11 +84,11 @@ def _translate_entry(
     steps = [Clause("cohort_step0", f"Patients with a record {text}")]
     for index, rule_clause in enumerate(rules, start=1):
         name = f"cohort_step{index}"
-        define[name] = f"{steps[-1].expression} e WHERE {rule_clause.expression}"
+        define[name] = f"{steps[-1].expression} {ENTRY_ALIAS} WHERE {rule_clause.expression}"
         steps.append(Clause(name, rule_clause.text))
     # The text form has only `define`, so the end of follow-up must be the event's end.
-    last_step, end = steps[-1].expression, "e.period_end" if has_periods else OPEN_END
-    define[COHORT_NAME] = f"first({last_step}) e UNTIL {end}"
+    last_step = steps[-1].expression
+    define[COHORT_NAME] = f"first({last_step}) {format_default_end(translator.schema)}"
     sentences = [opening, *[f"{rule_clause.text}." for rule_clause in rules]]
     exit_text = "the end of observation" if has_periods else None
     code_sets = dict(translator.code_sets)

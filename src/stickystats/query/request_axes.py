@@ -7,7 +7,6 @@ from typing import Any
 from stickystats.query.canonical.predicate import TRUE
 from stickystats.query.errors import (
     InvalidRequest,
-    UnmatchableCode,
     call_at,
     check_limit,
     prefix_error,
@@ -15,21 +14,15 @@ from stickystats.query.errors import (
     read_object,
 )
 from stickystats.query.events.nodes import is_derived_column
-from stickystats.query.events.operations import QUOTIENT_SCALE
 from stickystats.query.limits import MAX_AXES, MAX_AXIS_CODES, MAX_CASES, MAX_CELLS
 from stickystats.query.schema.model import Column
-from stickystats.query.schema.units import (
-    BOOLEAN_VALUES,
-    convert_to_units,
-    format_units,
-    parse_number,
-)
+from stickystats.query.schema.units import BOOLEAN_VALUES, convert_to_units, format_units
 from stickystats.query.scopes import NamedValue, Scope
 from stickystats.query.statistics.model import Axis, CasesAxis, EdgesAxis, Measure, ValuesAxis
 
 
 def build_measure(fields: dict[str, Any], scope: Scope) -> Measure:
-    name, column, is_defined = _resolve_value(fields, scope, is_axis=False)
+    name, column, is_defined, _ = _resolve_value(fields, scope, is_axis=False)
     if column.type not in ("integer", "decimal"):
         raise InvalidRequest(
             f"a {fields['kind']} needs an integer or decimal column, and {name!r} has "
@@ -70,7 +63,7 @@ def _build_axis(scope: Scope, value: object) -> Axis:
         if len(fields) > 1:
             raise InvalidRequest("an axis with `cases` takes no `column`, `edges` or `values`")
         return _build_cases_axis(fields["cases"])
-    name, column, _ = _resolve_value(fields, scope, is_axis=True)
+    name, column, _, rounding = _resolve_value(fields, scope, is_axis=True)
     if column.type == "codes":
         raise InvalidRequest(
             f"codes column {name!r} cannot be an axis, since a row may have several "
@@ -80,8 +73,9 @@ def _build_axis(scope: Scope, value: object) -> Axis:
         raise InvalidRequest(f"{column.type} column {name!r} takes no `values`")
     if column.type not in ("category", "boolean", "code"):
         axis = _build_edges_axis(name, column, fields.get("edges"))
-        if scope.resolver and scope.resolver.validates_codes:
-            _check_quotient_edges(name, axis, fields["edges"])
+        if rounding:
+            for edge in fields["edges"]:
+                rounding.check_edge(name, edge)
         return axis
     if "edges" in fields:
         raise InvalidRequest(f"{column.type} column {name!r} takes no `edges`")
@@ -127,16 +121,3 @@ def _build_edges_axis(name: str, column: Column, values: object) -> EdgesAxis:
             f"{quote_input(values[index])} is followed by {quote_input(values[index + 1])}"
         )
     return EdgesAxis(column.name, column_type, scale, tuple(edges), column.nullable)
-
-
-def _check_quotient_edges(name: str, axis: EdgesAxis, values: list[Any]) -> None:
-    """An edge is rounded up and a quotient to the nearest unit, so 1/3 is below the edge 1/3."""
-    if not is_derived_column(axis.column) or axis.scale != QUOTIENT_SCALE:
-        return
-    for value, units in zip(values, axis.edges, strict=True):
-        if (nearest := round(parse_number(value).scaleb(axis.scale))) != units:
-            raise UnmatchableCode(
-                f"edges: a quotient in {name!r} that equals {quote_input(value)} would be below "
-                f"that edge, since it has {axis.scale} decimal places; write "
-                f"{format_units(nearest, axis.type, axis.scale)}, or round each edge"
-            )

@@ -14,6 +14,7 @@ from stickystats.query.events.form import EventForm, build_event_form
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.operations import PatientColumn
 from stickystats.query.events.parser import parse_expression
+from stickystats.query.events.rounding import Rounding, find_rounding
 from stickystats.query.events.vocabulary import Vocabulary
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.model import Statistic, list_derived_columns
@@ -26,6 +27,7 @@ class NamedValue(NamedTuple):
     name: str  # For error messages.
     column: Column
     is_defined: bool = False
+    rounding: Rounding | None = None  # Set if an axis's edges must be checked against it.
 
 
 class Scope(Protocol):
@@ -119,7 +121,9 @@ class EventScope:
         if not isinstance(node.operation, PatientColumn) or (is_axis and not column.nullable):
             column = replace(column, name=node.column_name, nullable=True)
             converter.nodes_by_column[column.name] = node
-        return NamedValue(name, column, is_defined=True)
+        checks_edges = is_axis and self._compiler.resolver.validates_codes
+        rounding = find_rounding(self._compiler.graph, node) if checks_edges else None
+        return NamedValue(name, column, is_defined=True, rounding=rounding)
 
     def parse_condition(self, text: str) -> None:
         parse_expression(text)

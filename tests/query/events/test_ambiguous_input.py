@@ -8,7 +8,7 @@ from stickystats.query.errors import InvalidRequest, UnmatchableCode
 from stickystats.query.request import ReleaseRequest, define_request
 from stickystats.query.schema.model import parse_schema
 from stickystats.query.statistics.codec import decode_statistic
-from stickystats.query.statistics.description import format_where
+from stickystats.query.statistics.description import format_where, make_readable
 from stickystats.query.statistics.naming import name_statistics
 from tests.support.events.fixtures import DATE, SCHEMA, SCHEMA_TEXT
 
@@ -48,6 +48,34 @@ def test_cohort_keeps_its_definition_after_an_extension(extend_schema, name):
 def test_name_of_a_definition_and_a_column_is_refused_outside_the_cohort(define, fields):
     with pytest.raises(InvalidRequest, match="both a definition and a column"):
         get_definition(add_column("age"), COHORT | define, **fields)
+
+
+def test_unused_later_definition_does_not_invalidate_a_cohort():
+    define = COHORT | {"is_old": "age > 70", "is_young": "NOT is_old"}
+    expected = get_definition(SCHEMA, define, where="exists(cohort)")
+    assert get_definition(add_column("age"), define, where="exists(cohort)") == expected
+    with pytest.raises(InvalidRequest, match=r"^define\.is_old: 'age' is both"):
+        get_definition(add_column("age"), define, where="is_young")
+
+
+def test_definition_with_an_event_columns_name_is_refused_inside_where():
+    where, define = "exists(labs m WHERE value > 7)", {"value": "count(drugs)"}
+    with pytest.raises(UnmatchableCode, match=r"write 'm\.value', or give the definition"):
+        get_definition(SCHEMA, define, where=where)
+    expected = get_definition(SCHEMA, {}, where=where.replace("value", "count(drugs)"))
+    assert get_definition(SCHEMA, define, validates_codes=False, where=where) == expected
+    assert get_definition(SCHEMA, define, where="value > 7")
+    where = "exists(drugs d WHERE d.start > visit.start)"
+    assert get_definition(SCHEMA, {"visit": "first(labs)"}, where=where)
+
+
+@pytest.mark.parametrize("clause", ["WHERE own > 7", "WHERE m.value > own", "UNTIL m.start + own"])
+def test_legend_is_a_valid_request_with_the_same_definition(clause):
+    schema = add_column("value")
+    expected = get_definition(schema, {"own": "value"}, where=f"exists(labs m {clause})")
+    [(statistic, legend)] = make_readable([decode_statistic(expected)])
+    define = dict(line.split(" = ", 1) for line in legend)
+    assert get_definition(schema, define, where=format_where(statistic)) == expected
 
 
 def test_definition_without_a_cohort_cannot_have_a_columns_name():
@@ -101,3 +129,34 @@ def test_edge_that_an_equal_quotient_would_miss_is_refused():
     assert repeat == define_axis("count(labs) / 3", "0.333334")
     assert b'"0.666667"' in define_axis("count(labs) / 3", "0.6666666666667")
     assert define_axis("count(labs)", "0.3333333333333") == define_axis("count(labs)", 1)
+
+
+@pytest.mark.parametrize(
+    ("text", "edge", "advice"),
+    [
+        ("count(drugs) / count(labs) * 100", "33.333333333", "divide last"),
+        ("count(drugs) / count(labs) * 100", "33.333333", "divide last"),
+        ("count(drugs) / count(labs) * 365", "2", "divide last"),
+        ("1 - count(drugs) / count(labs)", "0.3333333333", "divide last"),
+        ("count(drugs) / count(labs) * first(labs).value", "0.3333333333", "divide last"),
+        ("if(smoker, count(drugs) / count(labs) * 100, 0)", "33.333333", "divide last"),
+        ("100 * count(drugs) / count(labs)", "33.333333333", "write 33.333333,"),
+        ("least(count(drugs) / count(labs), 1)", "0.3333333333", "write 0.333333,"),
+        ("count(drugs) / count(labs)", "1e-999999999999", "write 0,"),
+        ("if(smoker, 1 / 3, 0)", "0.3333333333", "write 0.333333,"),
+        ("100 * count(drugs) / count(labs)", "33.333333", None),
+        ("count(drugs) / count(labs) * 100", "12.5", None),
+        ("count(drugs) / count(labs) / count(labs)", "18.5", None),
+        ("ratio + 1", "1.3333333333", None),
+    ],
+)
+def test_advice_for_an_edge_depends_on_the_operations_after_a_division(text, edge, advice):
+    column = 'ratio = { type = "decimal", scale = 6, min = 0, max = 1 }'
+    schema = parse_schema(SCHEMA_TEXT.replace("[columns]", f"[columns]\n{column}"))
+    axes = [{"column": "x", "edges": [0, edge]}]
+    repeat = get_definition(schema, {"x": text}, validates_codes=False, by=axes)
+    if advice:
+        with pytest.raises(UnmatchableCode, match=advice):
+            get_definition(schema, {"x": text}, by=axes)
+    else:
+        assert get_definition(schema, {"x": text}, by=axes) == repeat

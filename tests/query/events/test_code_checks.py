@@ -152,6 +152,24 @@ def test_exact_code_with_an_unlisted_descendant_has_a_warning(codes, expected):
 
 
 @pytest.mark.parametrize(
+    ("table", "code_set", "expected"),
+    [
+        ("drugs", {"descendants": ["10"], "exclude": {"codes": ["10"]}}, None),
+        ("drugs", {"codes": ["10"], "descendants": ["11", "12"]}, None),
+        ("drugs", {"descendants": ["10"], "mapped": {"codes": ["10", "12"]}}, None),
+        ("conditions", {"codes": ["E11*"], "exclude": {"codes": ["E11"]}}, None),
+        ("drugs", {"descendants": ["10"], "exclude": {"codes": ["12"]}}, "12"),
+        ("drugs", {"codes": ["10"], "descendants": ["12"]}, "10"),
+        ("drugs", {"mapped": {"codes": ["12"]}}, "12"),
+    ],
+)
+def test_exact_code_warning_reads_the_whole_set(table, code_set, expected):
+    result = define_count(f"exists({table}[s])", SCHEMA, VOCABULARY, code_sets={"s": code_set})
+    [warning] = result.exact_code_warnings
+    assert warning.startswith(f"'{expected}' matches only") if expected else not warning
+
+
+@pytest.mark.parametrize(
     ("table", "codes", "advice"),
     [
         ("conditions", ["E11"], "write 'E11*', in a `cases` axis"),

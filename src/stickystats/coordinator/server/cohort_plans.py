@@ -4,18 +4,17 @@ from typing import Annotated, Any, TypedDict
 
 import msgspec
 
-from stickystats.cohorts.membership import COHORT_NAME, OPEN_END
+from stickystats.cohorts.follow_up import describe_missing_end
+from stickystats.cohorts.membership import COHORT_NAME, format_default_end
 from stickystats.cohorts.model import decode_design
 from stickystats.cohorts.study import AnalysisName, Study, remove_unused_fields
 from stickystats.coordinator.api.bodies.fields import refer_to
 from stickystats.protocol.concepts import Concept
 from stickystats.query.errors import InvalidRequest
-from stickystats.query.events import operations as ops
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.nodes import Node
 from stickystats.query.events.vocabulary import VocabularySource
-from stickystats.query.schema.model import Schema, decode_cached_schema
+from stickystats.query.schema.model import decode_cached_schema
 from stickystats.store.vocabulary.reader import VocabularyFile
 from stickystats.store.vocabulary.search import find_concepts
 
@@ -53,24 +52,18 @@ def build_study(
     code_sets = msgspec.json.decode(msgspec.json.encode(study.code_sets))
     compiler = Compiler(Graph(schema, vocabulary), code_sets, study.define)
     if study.outcome:
-        _check_follow_up(compiler.compile_value(f"count({COHORT_NAME})").operands[0], schema)
+        cohort = compiler.compile_value(f"count({COHORT_NAME})").operands[0]
+        if cause := describe_missing_end(cohort, schema):
+            if fields.atlas is None:
+                raise InvalidRequest(
+                    f"outcome: {cause}, so the cohort has no follow-up; define {COHORT_NAME!r} as "
+                    f"(EVENTS) {format_default_end(schema)}"
+                )
+            study.warnings.append(
+                "The definition's exit rule can end an entry on the day that it starts. Such "
+                "patients have no follow-up and no outcome. Change the cohort exit in ATLAS."
+            )
     return study
-
-
-def _check_follow_up(cohort: Node, schema: Schema) -> None:
-    """Follow-up stops at the cohort's `end`, which is the start in a table without that column."""
-    nodes = [cohort.origin]
-    for node in nodes:
-        match node.operation:
-            case ops.Union():
-                nodes += {operand.origin for operand in node.operands}.difference(nodes)
-            case ops.Table(name) if table := schema.find_table(name):
-                if all(column.name != "end" for column in table.columns):
-                    end = "e.period_end" if schema.observation_periods else OPEN_END
-                    raise InvalidRequest(
-                        f"outcome: table {name!r} has no `end`, so the cohort has no follow-up; "
-                        f"define {COHORT_NAME!r} as EVENTS e UNTIL {end}"
-                    )
 
 
 def create_plan(

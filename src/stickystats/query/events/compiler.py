@@ -19,6 +19,7 @@ from stickystats.query.errors import (
     InvalidRequest,
     UnmatchableCode,
     call_at,
+    prefix_error,
     quote_input,
     suggest_name,
 )
@@ -27,7 +28,7 @@ from stickystats.query.events.arithmetic import build_product, build_quotient, b
 from stickystats.query.events.code_sets import CodeSetResolver, SetRequest
 from stickystats.query.events.comparisons import ComparisonBuilder
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.nodes import Node
+from stickystats.query.events.nodes import EventsType, Node, list_origins
 from stickystats.query.events.parser import Syntax, locate_error, parse_expression
 from stickystats.query.events.predicates import Logical, PredicateConverter
 from stickystats.query.events.selections import SelectionBuilder
@@ -80,14 +81,15 @@ class Compiler:
         validates_codes: bool = True,
     ) -> None:
         self.graph = graph
-        self._validates_codes = validates_codes
         self.converter = PredicateConverter(graph, max_step_count)
         self.resolver = CodeSetResolver(code_sets, graph.expander, validates_codes)
         self._comparisons = ComparisonBuilder(self.converter, self.resolver)
         self._selections = SelectionBuilder(self.converter)
         self._terms = TermBuilder(self.converter, self._comparisons)
         self._definitions: dict[str, Term] = {}
-        self._ambiguous_fields: dict[str, str] = {}  # By the bare name of a patients' column.
+        # The first ambiguous name that each definition reaches. The key "" is for the statistics.
+        self._name_errors: dict[str, InvalidRequest] = {}
+        self._current_definition = ""
         self._aliases: list[tuple[str, Node]] = []  # With their events. The innermost is first.
         if not isinstance(definitions, dict):
             raise InvalidRequest(
@@ -97,6 +99,7 @@ class Compiler:
         self._definition_names = {name.lower(): name for name in definitions}
         for name, text in definitions.items():
             call_at(f"define.{name}", partial(self._add_definition, name), text)
+        self._current_definition = ""
 
     def compile_value(self, text: str) -> Node:
         """Return one value per patient. That of a condition is a boolean, which can be null."""
@@ -120,14 +123,10 @@ class Compiler:
         )
 
     def check_request(self) -> None:
-        """Raise UnmatchableCode if what was compiled is misleading, although it has a form."""
+        """Raise InvalidRequest if the outputs are misleading, although they have a form."""
         self.resolver.check_partial_sets()
-        if self._validates_codes and self._ambiguous_fields:
-            name, field = next(iter(self._ambiguous_fields.items()))
-            raise UnmatchableCode(
-                f"{name!r} is a column of the events and of the patients; write {field}, or give "
-                "the patients' column another name in `define`"
-            )
+        if error := self._name_errors.get(""):
+            raise error
 
     def has_definition(self, name: str) -> bool:
         return name.lower() in self._definitions
@@ -140,6 +139,7 @@ class Compiler:
             raise InvalidRequest("a column or an event table has this name; choose another")
         if not isinstance(text, str):
             raise InvalidRequest(f"expected an expression as a string, got {quote_input(text)}")
+        self._current_definition = name
         self._definitions[name.lower()] = self._compile_text(text, _keep_term)
 
     def _convert_to_output(self, term: Term) -> Node:
@@ -294,7 +294,7 @@ class Compiler:
                 f"events have {len(names)}; apply it to each table, or use "
                 "events alias WHERE has_code(alias.column, code_set)"
             )
-        for table in self._list_tables(events) if self._validates_codes else ():
+        for table in self._list_tables(events) if self.resolver.validates_codes else ():
             if _list_subset_columns(table) != names:
                 raise UnmatchableCode(
                     f"the union's only code column is {names[0]!r}, which is not the one that "
@@ -307,13 +307,8 @@ class Compiler:
 
     def _list_tables(self, events: Node) -> list[Node]:
         """Return the tables that supply the columns of `events`."""
-        nodes, visited = [events.origin], {events.origin}
-        for node in nodes:
-            sources = node.operands if isinstance(node.operation, ops.Union) else node.operands[:1]
-            self.graph.add_steps(len(sources))
-            origins = [it for it in dict.fromkeys(x.origin for x in sources) if it not in visited]
-            nodes += origins
-            visited.update(origins)
+        nodes = list_origins(events)
+        self.graph.add_steps(sum([len(node.sources) for node in nodes]))
         return [node for node in nodes if isinstance(node.operation, ops.Table)]
 
     def _build_selection(self, events: Node, alias: str, clauses: dict[str, Syntax]) -> Node:
@@ -334,21 +329,46 @@ class Compiler:
     def _resolve_name(self, name: str) -> Term:
         patients = self.graph.schema
         if self.has_definition(name):
-            # A saved cohort is immutable, so it keeps a name that a schema extension declares.
-            is_after_cohort = self.has_definition(COHORT_NAME) and name.lower() != COHORT_NAME
-            if is_after_cohort and self._is_declared(name):
-                raise InvalidRequest(
-                    f"{name!r} is both a definition and a column or an event table, so only "
-                    f"{COHORT_NAME!r} and earlier definitions can use it; rename the definition"
-                )
-            return self._definitions[name.lower()]
+            return self._resolve_definition(name)
         if table := self.graph.schema.find_table(name):
             return self.graph.add_node(ops.Table(table.name))
         if patients.has_column(name) or name.lower() == patients.key.lower():
-            if field := self._find_event_field(name):
-                self._ambiguous_fields[name] = field
+            self._check_bare_name(name, "the patients' column")
             return self.graph.add_node(ops.PatientColumn(patients.get_column(name).name))
         raise InvalidRequest(self._describe_unknown_name(name))
+
+    def _resolve_definition(self, name: str) -> Term:
+        # A saved cohort is immutable, so it keeps a name that a schema extension declares.
+        is_after_cohort = self.has_definition(COHORT_NAME) and name.lower() != COHORT_NAME
+        if is_after_cohort and self._is_declared(name):
+            self._record_name_error(
+                InvalidRequest(
+                    f"{name!r} is both a definition and a column or an event table, so only "
+                    f"{COHORT_NAME!r} and earlier definitions can use it; define the value again "
+                    "under another name"
+                )
+            )
+        if error := self._name_errors.get(self._definition_names[name.lower()]):
+            self._name_errors.setdefault(self._current_definition, error)
+        term = self._definitions[name.lower()]
+        if not (isinstance(term, Node) and isinstance(term.type, EventsType)):
+            self._check_bare_name(name, "the definition")
+        return term
+
+    def _check_bare_name(self, name: str, meaning: str) -> None:
+        """Inside a WHERE, a reader takes a name that the events have too for their column."""
+        if self.resolver.validates_codes and (field := self._find_event_field(name)):
+            self._record_name_error(
+                UnmatchableCode(
+                    f"{name!r} is also a column of the events; write {field}, or give {meaning} "
+                    "another name in `define`"
+                )
+            )
+
+    def _record_name_error(self, error: InvalidRequest) -> None:
+        """`check_request` raises it only if an output depends on the current definition."""
+        name = self._current_definition
+        self._name_errors.setdefault(name, prefix_error(f"define.{name}", error) if name else error)
 
     def _find_event_field(self, name: str) -> str | None:
         """Return the quoted "alias.name" of the innermost alias whose events have that column."""

@@ -1,6 +1,6 @@
 """The nodes of a canonical form. Only `graph.Graph` creates them, so each is valid and unique."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -65,6 +65,11 @@ class Node:
             node = node.operands[0]
         return node
 
+    @property
+    def sources(self) -> tuple["Node", ...]:
+        """The operands from which these events are taken."""
+        return self.operands if isinstance(self.operation, ops.Union) else self.operands[:1]
+
     def describe_type(self) -> str:
         if isinstance(self.operation, ops.Bound):
             return "a bound"
@@ -87,6 +92,17 @@ class Node:
 
 def is_derived_column(name: str) -> bool:
     return name.startswith(DERIVED_PREFIX)
+
+
+def list_origins(events: Node, should_expand: Callable[[Node], bool] | None = None) -> list[Node]:
+    """Return the origin of `events`, and recursively those of each origin's sources, once."""
+    nodes, visited = [events.origin], {events.origin}
+    for node in nodes:
+        for source in node.sources if should_expand is None or should_expand(node) else ():
+            if (origin := source.origin) not in visited:
+                nodes.append(origin)
+                visited.add(origin)
+    return nodes
 
 
 def list_nodes(outputs: Iterable[Node]) -> list[Node]:

@@ -5,7 +5,6 @@ alone, and needs no vocabulary, so a site computes it before it checks its polic
 """
 
 from collections.abc import Iterator, Mapping
-from itertools import product
 from typing import NamedTuple, assert_never
 
 from stickystats.query.events import operations as ops
@@ -94,7 +93,7 @@ def _iterate_thinning_inputs(schema: Schema, columns: set[str]) -> Iterator[str]
 
 
 def iterate_code_tests(graph: bytes, schema: Schema) -> Iterator[tuple[Column, SetExpression]]:
-    """Yield each set, nested ones too, with each stored column whose codes it tests."""
+    """Yield each set with each stored column whose codes it tests."""
     nodes = decode_operations(graph)
     event_columns = _describe_nodes(nodes, schema)[0]
     columns: list[dict[Column, None]] = []  # Per node, those whose code can be its value.
@@ -108,7 +107,7 @@ def iterate_code_tests(graph: bytes, schema: Schema) -> Iterator[tuple[Column, S
             case ops.If():
                 sources = [column for operand in operands[1:] for column in columns[operand]]
             case ops.HasCode() if isinstance(code_set := nodes[operands[1]][0], ops.CodeSet):
-                yield from product(columns[operands[0]], code_set.expression.iterate_parts())
+                yield from ((column, code_set.expression) for column in columns[operands[0]])
         columns.append({it: None for it in sources if it and it.type in ("code", "codes")})
 
 

@@ -30,7 +30,10 @@ class RenderedForm(NamedTuple):
 
 
 def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
-    """Events and shared values become definitions, so reuse does not multiply the text."""
+    """Events and shared values become definitions, so reuse does not multiply the text.
+
+    So does a patients' column in a clause, if events have its name or `schema` omits the tables.
+    """
     nodes = list_nodes(outputs)
     use_counts = Counter([operand for node in nodes for operand in node.operands] + [*outputs])
     form, names = RenderedForm({}, {}, []), dict[Node, str]()
@@ -39,6 +42,7 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
     for node in nodes:
         if isinstance(node.operation, ops.InRanges | ops.InValues):
             use_counts[node.operands[0]] += len(_list_tests(node)) - 1
+    clause_nodes = _find_clause_nodes(nodes)
     depths: dict[Node, int] = {}  # Of a node's text, in which a name has depth 0.
     for node in nodes:
         depths[node] = 1 + max([depths[it] for it in node.operands if it not in names], default=0)
@@ -47,8 +51,10 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
             or use_counts[node] > 1
             or depths[node] >= _MAX_INLINED_DEPTH
         )
-        is_ambiguous = isinstance(node.operation, ops.PatientColumn) and schema.is_event_column(
-            node.operation.name
+        is_ambiguous = (
+            isinstance(node.operation, ops.PatientColumn)
+            and node in clause_nodes
+            and (not schema.tables or schema.is_event_column(node.operation.name))
         )
         if isinstance(node.operation, ops.CodeSet):
             name = names[node] = f"set{len(form.code_sets) + 1}"
@@ -63,7 +69,22 @@ def render_form(outputs: Sequence[Node], schema: Schema) -> RenderedForm:
 
 def iterate_free_names(prefix: str, schema: Schema) -> Iterator[str]:
     names = (f"{prefix}{number}" for number in count(1))
-    return (name for name in names if not schema.has_column(name) and not schema.find_table(name))
+    return (
+        name
+        for name in names
+        if not (schema.has_column(name) or schema.find_table(name) or schema.is_event_column(name))
+    )
+
+
+def _find_clause_nodes(nodes: Sequence[Node]) -> set[Node]:
+    """Return the nodes inside a WHERE, FROM or UNTIL. `nodes` are in post-order."""
+    clause_nodes: set[Node] = set()
+    for node in reversed(nodes):
+        if isinstance(node.operation, ops.EventsOperation):
+            clause_nodes.update(node.operands[len(node.sources) :])
+        elif node in clause_nodes:
+            clause_nodes.update(node.operands)
+    return clause_nodes
 
 
 def _render_set(expression: SetExpression) -> dict[str, Any]:

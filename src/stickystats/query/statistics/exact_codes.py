@@ -2,16 +2,18 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 from heapq import nsmallest
 
 from stickystats.query.canonical.predicate import HasCode
+from stickystats.query.events.expansion import SetExpression
 from stickystats.query.events.nodes import Node
+from stickystats.query.events.reads import iterate_code_tests
 from stickystats.query.events.vocabulary import Vocabulary
 from stickystats.query.schema.code_systems import CODE_SYSTEMS
 from stickystats.query.schema.codes import DEFAULT_SYSTEMS, get_official_spelling
 from stickystats.query.schema.model import Column, Schema
-from stickystats.query.statistics.model import Statistic, ValuesAxis, iterate_code_lists
+from stickystats.query.statistics.model import Statistic, ValuesAxis, iterate_references
 
 # Per list, since an event loop may run this check. The shortest code is the likeliest prefix.
 _MAX_PREFIX_CANDIDATES = 256
@@ -26,27 +28,53 @@ def list_exact_code_warnings(
     """Return a text or "" per statistic. `nodes` has the derived columns."""
 
     @cache
-    def find_parent(column: Column, leaf: HasCode) -> tuple[str, str] | None:
-        """Return a code of `leaf`, and the spelling that includes its narrower codes."""
-        for code in nsmallest(_MAX_PREFIX_CANDIDATES, leaf.codes, key=len):
-            if _can_have_subdivisions(column, code):
-                return code, f"every code that starts with it, write {code + '*'!r}"
-        if ancestor := _find_ancestor(column, leaf, vocabulary):
-            return ancestor, "its descendants, list it in a code set's `descendants`"
+    def find_parent(column: Column, expression: SetExpression) -> tuple[str, str] | None:
+        """Return a code of `expression`, and the spelling that includes its narrower codes."""
+        for codes, subset in _iterate_exact_codes(expression):
+            for code in nsmallest(_MAX_PREFIX_CANDIDATES, codes, key=len):
+                if _can_have_subdivisions(column, code):
+                    return code, f"every code that starts with it, write {code + '*'!r}"
+            if ancestor := _find_ancestor(column, codes, subset, vocabulary):
+                return ancestor, "its descendants, list it in a code set's `descendants`"
         return None
 
     def iterate_texts(statistic: Statistic) -> Iterator[str]:
         for axis in statistic.axes:
             if isinstance(axis, ValuesAxis) and axis.type == "code":
                 for code in axis.values:
-                    leaf = HasCode(axis.column, (code,), (), negated=False)
-                    if parent := find_parent(nodes[axis.column].value_type, leaf):
+                    if parent := find_parent(nodes[axis.column].value_type, SetExpression((code,))):
                         yield _format_warning(*parent) + ", in a `cases` axis"
-        for column, leaf in iterate_code_lists(statistic, schema):
-            if parent := find_parent(column, leaf):
+        for column, expression in _iterate_sets(statistic, schema):
+            if parent := find_parent(column, expression):
                 yield _format_warning(*parent)
 
     return [next(iterate_texts(statistic), "") for statistic in statistics]
+
+
+def _iterate_sets(statistic: Statistic, schema: Schema) -> Iterator[tuple[Column, SetExpression]]:
+    for leaf in iterate_references(statistic):
+        if isinstance(leaf, HasCode):
+            yield schema.get_column(leaf.column), SetExpression(leaf.codes, leaf.prefixes)
+    if statistic.events:
+        yield from iterate_code_tests(statistic.events.graph, schema)
+
+
+def _iterate_exact_codes(expression: SetExpression) -> Iterator[tuple[list[str], SetExpression]]:
+    """Yield each part's codes, with the set or `exclude` that must name their descendants.
+
+    A code that any part lists as an ancestor or a prefix is exact on purpose, and is skipped.
+    """
+    ancestors = {
+        it for part in expression.iterate_parts() for it in part.descendants + part.prefixes
+    }
+    pending = [(expression, expression)]
+    for part, subset in pending:
+        if codes := [code for code in part.codes if code not in ancestors]:
+            yield codes, subset
+        if part.mapped:
+            pending.append((part.mapped, subset))
+        if part.exclude:
+            pending.append((part.exclude, part.exclude))
 
 
 def _format_warning(code: str, advice: str) -> str:
@@ -63,18 +91,25 @@ def _can_have_subdivisions(column: Column, code: str) -> bool:
     )
 
 
-def _find_ancestor(column: Column, leaf: HasCode, vocabulary: Vocabulary | None) -> str | None:
-    """Return the first code of `leaf` with a descendant that `leaf` does not match."""
-    if not (leaf.codes and vocabulary and column.system and vocabulary.has_system(column.system)):
+def _find_ancestor(
+    column: Column, codes: list[str], subset: SetExpression, vocabulary: Vocabulary | None
+) -> str | None:
+    """Return the first of `codes` with a descendant that `subset` neither adds nor excludes."""
+    if not (vocabulary and (system := column.system) and vocabulary.has_system(system)):
         return None
-    system, codes = column.system, [get_official_spelling(column, code) for code in leaf.codes]
-    prefixes = tuple(get_official_spelling(column, text, is_prefix=True) for text in leaf.prefixes)
-    listed_codes = set(codes)
+    spell_code, parts = partial(get_official_spelling, column), list(subset.iterate_parts())
+    candidates = list(map(spell_code, codes))
+    if not any(vocabulary.iterate_descendants(system, candidates)):
+        return None
+    prefixes = tuple(spell_code(text, is_prefix=True) for part in parts for text in part.prefixes)
+    ancestors = [spell_code(code) for part in parts for code in part.descendants]
+    listed_codes = {spell_code(code) for part in parts for code in part.codes}
+    listed_codes.update(ancestors, vocabulary.iterate_descendants(system, ancestors))
 
     def omits_descendant(last_index: int) -> bool:
-        descendants = vocabulary.iterate_descendants(system, codes[: last_index + 1])
+        descendants = vocabulary.iterate_descendants(system, candidates[: last_index + 1])
         return any(it not in listed_codes and not it.startswith(prefixes) for it in descendants)
 
     if not omits_descendant(len(codes) - 1):
         return None
-    return leaf.codes[bisect_left(range(len(codes) - 1), True, key=omits_descendant)]
+    return codes[bisect_left(range(len(codes) - 1), True, key=omits_descendant)]

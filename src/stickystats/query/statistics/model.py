@@ -179,10 +179,11 @@ def iterate_code_lists(statistic: Statistic, schema: Schema) -> Iterator[tuple[C
     for leaf in iterate_references(statistic):
         if isinstance(leaf, HasCode):
             yield schema.get_column(leaf.column), leaf
-    for column, item in (
+    for column, expression in (
         iterate_code_tests(statistic.events.graph, schema) if statistic.events else ()
     ):
-        yield column, build_code_set(column.name, item.codes, item.prefixes)
+        for part in expression.iterate_parts():
+            yield column, build_code_set(column.name, part.codes, part.prefixes)
 
 
 def list_derived_columns(statistic: Statistic) -> list[str]:

@@ -56,13 +56,13 @@ export function renderPreciseLink(estimate) {
   return createElement("p.notice.good", {}, link);
 }
 
-function describeMargin({ definition, margin, site_margin }, rowCount) {
+function describeMargin({ definition, margin, site_margin }, { column, expected_count: rowCount }) {
   if (margin === null) return [createHint("Enter the expected rows per cell to see the margin.")];
   const perSite = site_margin === null ? "" : `, ${formatMargin(site_margin)} per site`;
   const margins = `${formatMargin(margin)} pooled${perSite}`;
   if (!definition.column) return [createElement("strong", {}, margins)];
   const subject = definition.kind === "variance" ? "The mean is within " : "";
-  const rows = `${formatCount(rowCount, "row")} with a value of ${definition.column}`;
+  const rows = `${formatCount(rowCount, "row")} with a value of ${column}`;
   return [
     createElement("strong", {}, `${subject}${margins}, if a cell has ${rows}`),
     createHint(
@@ -87,7 +87,7 @@ export function renderForecast(forecast, statistic, names, columns = {}) {
         (isKept ? renderNote : createHint)(`Step ${index + 1} ${text}`),
       ),
     ),
-    describeMargin(forecast, statistic.expected_count),
+    describeMargin(forecast, statistic),
     createHint(cost, " ", forecast.is_charged && createBadge("Already paid", "good")),
   ];
 }
