@@ -13,7 +13,8 @@ script; it is safe only if no export changes the id. The hash also lowercased al
 - With a declared id, a file is refused if over half of its events have the same stored values as an event in another file. Such files need
   10 of those events in total, so many small shards are refused too. This also covers ids that a spreadsheet rounded.
 - An id that includes `start` changes with the time zone, so under it one such event suffices.
-- A UUID's text is hashed as its 16 bytes. Other ids keep their case.
+- Text of 32 or more hexadecimal digits is hashed as its bytes. Other ids keep their case. The first version decoded only UUIDs, and
+  trimmed the bytes, so another tester's SHA-256 ids in two cases counted twice, and sequential UUIDs were refused as equal.
 - The errors name a merge, or a split by patient, wherever that is a remedy.
 
 **Rejected.** Exempting events with different times of day, or converting explicit offsets to UTC: an export without offsets can still be in

@@ -234,10 +234,21 @@ def test_ids_are_compared_across_types():
 def test_uuid_has_one_hash_as_text_and_as_bytes(template, change_case):
     generator = random.Random(0)
     ids = [UUID(int=generator.getrandbits(128)) for _ in range(1000)]
+    ids += [UUID(int=1 << 64 | value << shift) for value in range(1, 256) for shift in (0, 120)]
     texts = pa.array(["", *(change_case(template.format(it)) for it in ids)])
     expected = hash_field(pa.array([None, *(it.bytes for it in ids)], pa.uuid())).tolist()
     assert hash_field(texts).tolist() == expected
     assert len(set(expected)) == len(texts)
+
+
+@pytest.mark.parametrize("prefix", ["", "0x"])
+@pytest.mark.parametrize("change_case", [str.lower, str.upper])
+def test_digest_has_one_hash_as_text_and_as_bytes(prefix, change_case):
+    generator = random.Random(0)
+    ids = [generator.randbytes(generator.choice([16, 20, 32])) for _ in range(1000)]
+    expected = hash_field(pa.array(ids)).tolist()
+    assert hash_field(pa.array([change_case(prefix + it.hex()) for it in ids])).tolist() == expected
+    assert len(set(expected)) == len(ids)
 
 
 @pytest.mark.parametrize("data_type", [pa.binary(16), pa.uuid()])
