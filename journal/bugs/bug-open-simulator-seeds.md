@@ -137,3 +137,9 @@ These are swarm seeds of 3f60734f, each with a rollback of the coordinator and o
 | 51001927 | That of 10077836: `confirm-sites` ended the check of a site on old disks, and the later epoch asked it for no account. | `test_operator_confirmation_hides_no_rollback_from_a_rebooted_site` |
 | 51003322 | That of 4100085 and 3012421: a restore resumed after the epoch with attempts in doubt, which a later repair copied without a payer. | `test_free_draw_of_an_attempt_in_doubt_stays_free_without_the_catalogue`, which also checks the quota of the new draw |
 | 51004422 | [A drop and an extension of the schema waited for each other](bug-drop-waits-for-lost-schema.md). | In that note |
+
+## The model expected a schema version to fall
+
+Seed 5 of `datasets` at 0192d4a0. A site published under version 2, lost that in a rollback, and published under version 1. Since 4ba57862
+the network keeps version 2, as intended, but the model allowed that only after a roster change. It now allows it only if some site has
+published under version 2. That is stricter after a roster change.

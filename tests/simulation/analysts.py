@@ -287,7 +287,12 @@ class Analysts:
         definitions = list(map(get_requested_definition, attempt.call.definitions))
         is_first = definitions == [query.first_definition for query in queries]
         is_latest = definitions == [query.definition for query in queries]
-        may_be_inherited = attempt.roster != model.active_rosters[0]
+        # The network keeps its version if the site that had it is dropped or rolled back.
+        may_be_inherited = any(
+            site.schema_versions[change.value] > 1
+            for site in model.sites.values()
+            for change in site.snapshot.changes
+        )
         is_expected = is_latest if has_new_values else is_first or (is_latest and may_be_inherited)
         sources = [query.source for query in queries]
         require(is_expected, f"P3: got another release for {sources} on {attempt.snapshots}")

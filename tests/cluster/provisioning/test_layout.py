@@ -116,3 +116,4 @@ def test_concurrent_port_allocations_are_disjoint():
         ports = [port for block in executor.map(allocate_ports, [20] * 16) for port in block]
     assert len(set(ports)) == 320
     assert all(port in PORT_RANGE for port in ports)
+    assert 10_080 not in PORT_RANGE  # Browsers refuse to open a console there.

@@ -6,7 +6,7 @@ import random
 import socket
 from pathlib import Path
 
-PORT_RANGE = range(10_000, 32_768)
+PORT_RANGE = range(10_081, 32_768)  # Browsers block 10080, and no higher port.
 MIN_SPARE_PORT_COUNT = 4000
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 

@@ -45,7 +45,7 @@ def combine_fields(fields: Sequence[Array]) -> Array:
 
 
 def hash_field(array: pa.Array) -> Array:
-    """Ignore the type, zero padding, outer spaces and hexadecimal spelling. Raises ColumnTypeError."""
+    """Ignore the type, zero padding, outer spaces and hex spelling. Raises ColumnTypeError."""
     array = array.storage if isinstance(array, pa.ExtensionArray) else array
     array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
     if is_binary := array.type in BINARY_TYPES or pa.types.is_fixed_size_binary(array.type):
