@@ -153,7 +153,9 @@ class Api:
                 return response.status, body, response.headers
         return 0, b"", {}
 
-    async def fetch_json(self, path: str, method="GET", timeout_s=120.0, **options) -> Json:
+    async def fetch_json(
+        self, path: str, method="GET", timeout_s=120.0, on_retry=lambda: None, **options
+    ) -> Json:
         """Call as the administrator, and retry while the coordinator is unavailable."""
         async with asyncio.timeout(timeout_s):
             while True:
@@ -162,6 +164,7 @@ class Api:
                 if status not in (0, 503):
                     assert status == 200, f"{method} {path}: status {status}, {body!r}"
                     return json.loads(body)
+                on_retry()
                 await asyncio.sleep(RETRY_DELAY_S)
 
 
@@ -442,12 +445,7 @@ class Analysts:
             if kind == "expire":
                 await asyncio.sleep(expiry.timestamp() + MAX_CLOCK_ERROR_S - time.time())
             else:
-                start_s = self._writer.get_time_s()
-                try:
-                    await call_api("POST" if kind == "replace" else "DELETE")
-                finally:  # The end of the load can interrupt a call that takes effect.
-                    end_s = self._writer.get_time_s()
-                    self._writer.write_event(Action("token", REVOKED_ANALYST, kind, start_s, end_s))
+                await self._invalidate_token(call_api, kind)
             await asyncio.gather(
                 *(
                     self.post_request(request, REVOKED_ANALYST, url=url, has_revoked_token=True)
@@ -456,6 +454,17 @@ class Analysts:
                 )
             )
             self._use_token(await call_api("POST"))
+
+    async def _invalidate_token(self, call_api, kind: str) -> None:
+        """An unanswered copy of the call can take effect later, so its action is unconfirmed."""
+        start_s, retries = self._writer.get_time_s(), []
+        try:
+            method = "POST" if kind == "replace" else "DELETE"
+            await call_api(method, on_retry=partial(retries.append, None))
+        finally:  # The end of the load can interrupt it.
+            interval_s = (start_s, self._writer.get_time_s())
+            action = Action("token", REVOKED_ANALYST, kind, *interval_s, is_confirmed=not retries)
+            self._writer.write_event(action)
 
     def create_request(
         self, statistics: list[Json] | None = None, output="sites", **fields

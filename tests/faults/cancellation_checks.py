@@ -43,7 +43,7 @@ def has_cancellation(history: History, call: Call, posts: list[Call]) -> bool:
 def has_revocation(history: History, call: Call, posts: list[Call]) -> bool:
     """Return whether a revoked token can have caused the `cancelled` refusal of `call`."""
     return any(
-        history.may_be_open(post, action.start_s, action.end_s)
+        history.may_be_open(post, action.start_s, (action if action.is_confirmed else call).end_s)
         for action in history.actions["token", REVOKED_ANALYST]
         if action.value == "delete" and action.start_s < call.end_s
         if call.analyst == REVOKED_ANALYST

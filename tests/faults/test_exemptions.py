@@ -54,3 +54,10 @@ def test_lost_release_is_new_only_until_its_republication(start_s, status, field
     history.forgotten_losses[RELEASE_ID] = (10, False)
     history.releases[RELEASE_ID] = Release(RELEASE_ID, {}, (), {}, 20)
     assert (not list(check_estimates_find_saved_releases(history))) == is_accepted
+
+
+def test_unanswered_revocation_can_cancel_a_later_request():
+    post = Call("POST", REVOKED_ANALYST, "url", 10, 11, 202, 0, release_id=RELEASE_ID)
+    refusal = Call("GET", REVOKED_ANALYST, "url", 20, 21, 409, 0, release_id=RELEASE_ID)
+    action = Action("token", REVOKED_ANALYST, "delete", 5, 6, is_confirmed=False)
+    assert has_revocation(create_history(post, action, refusal), refusal, [post])
