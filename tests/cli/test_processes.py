@@ -52,3 +52,30 @@ def test_exception_cancels_the_calls_that_have_not_started():
     result = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert len(result.stdout.split()) < 49
     assert "in print_item" in result.stderr
+
+
+def test_exception_cancels_calls_while_an_earlier_one_runs():
+    script = """
+from concurrent.futures import Future
+from multiprocessing import Event
+from stickystats.cli.common import processes
+
+release_event, cancel_future = Event(), Future.cancel
+
+def cancel_and_release(future):
+    is_cancelled = cancel_future(future)
+    if is_cancelled:
+        release_event.set()
+    return is_cancelled
+
+def print_item(item):
+    print(1 // (item - 1))
+    assert release_event.wait(20)
+
+Future.cancel = cancel_and_release
+processes.MAX_PROCESS_COUNT = 2
+processes.run_concurrently(print_item, range(50))
+"""
+    command = [sys.executable, "-c", script]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.stderr.count("ZeroDivisionError") and "AssertionError" not in result.stderr

@@ -6,7 +6,7 @@ import signal
 import threading
 import traceback
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import CancelledError, Future, ProcessPoolExecutor
 from contextlib import redirect_stdout
 from dataclasses import dataclass
 from io import StringIO
@@ -38,17 +38,26 @@ def run_concurrently(function: Callable[[Item], Result], items: Sequence[Item]) 
     results: list[Result] = []
     errors: list[Exception] = []
     executor = ProcessPoolExecutor(process_count, context, _initialize_worker)
+    futures: list[Future[_Outcome[Result]]] = []
+
+    def cancel_after_error(future: Future[_Outcome[Result]]) -> None:
+        has_outcome = not future.cancelled() and future.exception() is None
+        if has_outcome and isinstance(future.result().result, Exception):
+            for other_future in futures:
+                other_future.cancel()
+
     try:
-        futures = [executor.submit(_capture_outcome, function, item) for item in items]
+        futures.extend(executor.submit(_capture_outcome, function, item) for item in items)
         for future in futures:
-            if future.cancelled():
+            future.add_done_callback(cancel_after_error)
+        for future in futures:
+            try:
+                outcome = future.result()
+            except CancelledError:
                 continue
-            outcome = future.result()
             print(outcome.output, end="", flush=True)
             if isinstance(outcome.result, Exception):
                 errors.append(outcome.result)
-                for other_future in futures:
-                    other_future.cancel()
             else:
                 results.append(outcome.result)
     finally:
