@@ -10,7 +10,7 @@ current term. With C untrusted, that commit needs A.
 acknowledging an entry, or the leader would step down while C catches up. The status names A as the replica to empty.
 
 That rule was first rejected, because a witness trusted any disk with a later term and log, so also one from an abandoned restore. The witness now records
-the [lineage](bug-lost-history-has-equal-terms.md) of a committed entry, and refuses such a disk.
+the [lineage](bug-lost-history-has-equal-terms.md) of a committed entry, and refuses such a disk. [Two holes](bug-abandoned-disk-counts-as-trusted.md) remained.
 
 The simulator showed the halt in 22 of about 55,000 seeds, which all pass with this fix alone. My first version sent the leader's support only once the group
 had applied protocol version 8, so a group that had not still halted (seed 920223 of `two_sites`). It now goes to every peer that supports that version.

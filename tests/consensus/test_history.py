@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from stickystats.consensus import machine
+from stickystats.consensus.messages import QuorumProof, QuorumRequest
 from stickystats.consensus.recovery import MIN_TERM_GAP
 from tests.support.memory_disk import Files
 from tests.support.raft_cluster import start_group
@@ -101,8 +102,8 @@ def test_trusted_replicas_keep_their_entries_although_terms_were_reused(
     return_old_disk(cluster, late_disks)
 
 
-def reuse_terms(seed, lost_count, new_count, **settings):
-    """Return a group, and disks of a lost history whose last term is the group's current one."""
+def create_histories_with_equal_terms(seed, lost_count, new_count, **settings):
+    """Return a group, its disks before both histories, and those of the lost one."""
     cluster = start_group(seed=seed, **settings)
     commit_commands(cluster, b"kept", 10)
     early_disks = copy_disks(cluster)
@@ -113,7 +114,13 @@ def reuse_terms(seed, lost_count, new_count, **settings):
         commit_commands(cluster, prefix, count)
         disks.append((copy_disks(cluster), cluster.nodes["a"].replica.term))
     assert disks[0][1] == disks[1][1]
-    return cluster, disks[0][0]
+    return cluster, early_disks, disks[0][0]
+
+
+def reuse_terms(*arguments, **settings):
+    """Return a group, and disks of a lost history whose last term is the group's current one."""
+    cluster, _, late_disks = create_histories_with_equal_terms(*arguments, **settings)
+    return cluster, late_disks
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -166,6 +173,39 @@ def test_rebooted_majority_keeps_its_entries_for_a_longer_lost_history(seed):
     cluster.start("c")
     commit_commands(cluster, b"last", 1)
     assert cluster.nodes["c"].replica.application.get_commands()[-2:] == [b"new1", b"last0"]
+
+
+def start_with_lost_history_and_incomplete_disk(seed, select_disk):
+    """Reboot "a", and start "c" with a longer lost history and "b" with `select_disk(early)`."""
+    cluster, early_disks, late_disks = create_histories_with_equal_terms(seed, 30, 2)
+    disks = (copy_disks(cluster)["a"], select_disk(early_disks), late_disks["c"])
+    for name, files in zip("abc", disks, strict=True):
+        mount_disk(cluster, name, files)
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.run_for(30_000)
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_empty_disk_makes_no_majority_for_a_lost_history(seed):
+    cluster = start_with_lost_history_and_incomplete_disk(seed, lambda _: Files())
+    for name in cluster.nodes:
+        cluster.restart(name)
+        cluster.run_for(30_000)
+        assert cluster.nodes["a"].disk.set_aside_count == 0
+    assert "missing at c" in cluster.nodes["a"].raft.history.describe_conflict()
+    mount_disk(cluster, "c", Files())
+    cluster.start("c")
+    commit_commands(cluster, b"last", 1)
+    for node in cluster.nodes.values():
+        assert node.replica.application.get_commands()[-2:] == [b"new1", b"last0"]
+
+
+@pytest.mark.xfail(strict=True, reason="a prefix of both histories counts for the longer one")
+def test_disk_from_before_both_histories_makes_no_majority_for_the_lost_one():
+    cluster = start_with_lost_history_and_incomplete_disk(0, lambda disks: disks["b"])
+    assert cluster.nodes["a"].disk.set_aside_count == 0
 
 
 def test_replica_that_is_restored_into_a_running_group_changes_no_term():
@@ -354,18 +394,48 @@ def test_term_of_an_abandoned_restore_does_not_reach_a_running_group(seed, sync_
     mount_disk(cluster, name, late_disks[name])
     cluster.nodes[name].sync_ms = (sync_ms / 2, sync_ms)
     cluster.start(name)
-    cluster.run_for(1000)
-    [other_name] = set(cluster.nodes) - {name, cluster.get_leader()}
-    cluster.call(other_name, lambda replica: replica.raft.election.start_pre_vote())
     cluster.run_for(60_000)
     cluster.settle()
     assert all(node.replica.term < MIN_TERM_GAP for node in cluster.nodes.values())
     assert cluster.nodes[name].replica.application.get_commands()[-1] == b"new4"
 
 
-def test_rebooted_replica_keeps_its_term_for_a_leader_that_an_override_has_bypassed():
+def receive_quorum_proof(cluster, name, term, **changes):
+    raft = cluster.nodes[name].raft
+    request = QuorumRequest(term, **({"nonce": raft.boot.nonce, "own_term": raft.term} | changes))
+    raft.receive("a", QuorumProof(term, request))
+    return raft
+
+
+def start_abandoned_disk_alone():
+    cluster, late_disks = abandon_restore(0)
+    cluster.partition("ab", "c")
+    mount_disk(cluster, "c", late_disks["c"])
+    cluster.start("c")
+    return cluster
+
+
+@pytest.mark.parametrize("changes", [{"nonce": b"earlier boot"}, {"own_term": 2 * MIN_TERM_GAP}])
+def test_quorum_proof_for_another_boot_or_term_is_ignored(changes):
+    assert receive_quorum_proof(start_abandoned_disk_alone(), "c", 2, **changes).term > MIN_TERM_GAP
+
+
+def test_campaign_after_a_forgotten_term_keeps_the_terms_of_the_log_in_order():
+    raft = receive_quorum_proof(start_abandoned_disk_alone(), "c", 2)
+    assert raft.term == 2
+    raft.election.start_campaign("test")
+    assert raft.term > raft.log.get_last_position()[0] > MIN_TERM_GAP
+
+
+@pytest.mark.parametrize("started_names", ["c", "bc"])
+@pytest.mark.parametrize("second_pause_ms", [0, 5000, 60_000])
+def test_rebooted_replica_keeps_its_term_for_a_leader_that_an_override_has_bypassed(
+    started_names, second_pause_ms
+):
     cluster = start_group()
+    cluster.campaign("a")
     commit_commands(cluster, b"kept", 10)
+    assert cluster.get_leader() == "a"
     cluster.nodes["a"].paused_until_ms = resume_ms = cluster.now_ms + 60_000
     for name, files in copy_disks(cluster).items():
         if name != "a":
@@ -374,13 +444,18 @@ def test_rebooted_replica_keeps_its_term_for_a_leader_that_an_override_has_bypas
     cluster.partition("a", "bc")
     cluster.commit(b"new", "bc")
     cluster.run_for(5000)
-    cluster.crash("b")
-    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
-    cluster.start("c")
+    for name in "bc":
+        mount_disk(cluster, name, cluster.nodes[name].disk.copy_files())
     cluster.heal()
-    cluster.run_for(resume_ms - cluster.now_ms + 20_000)
-    assert cluster.nodes["c"].replica.term > MIN_TERM_GAP
-    assert cluster.nodes["c"].replica.application.get_commands()[-1] == b"new"
+    for name in started_names:
+        cluster.start(name)
+    cluster.run_for(resume_ms - cluster.now_ms + 300)
+    assert cluster.nodes["a"].raft.leader
+    cluster.nodes["a"].paused_until_ms = cluster.now_ms + second_pause_ms
+    cluster.run_for(second_pause_ms + 20_000)
+    for name in started_names:
+        assert cluster.nodes[name].replica.term > MIN_TERM_GAP
+        assert cluster.nodes[name].replica.application.get_commands()[-1] == b"new"
 
 
 def override_without_replica_a(**settings):
@@ -495,31 +570,93 @@ def test_replica_rejoins_after_an_override_whose_term_follows_the_previous_one_c
     assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new"
 
 
-def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_restore():
-    """If the witness of "b" accepted its disk, this would look like a reboot after an override."""
+def test_restarted_replica_keeps_its_entries_for_a_trusted_leader_without_a_majority():
+    cluster = override_without_replica_a()
+    cluster.crash("c")
+    cluster.restart("b")
+    cluster.start("a")
+    assert cluster.run_until(lambda: cluster.nodes["b"].raft.leader)
+    cluster.run_for(30_000)
+    assert cluster.nodes["a"].disk.set_aside_count == 0
+    assert sorted(cluster.nodes["a"].raft.history.rejected_terms) == ["b"]
+
+
+def remove_anchor(witness):
+    """Return `witness` as version 0.7.0 writes it."""
+    return witness[:-20]
+
+
+def abandon_restore_with_own_witnesses():
+    """Return a group on its original disks, and the disks and witnesses of its restore."""
     cluster, early_disks, original_disks = create_lost_history(0, 0, 1)
     history = list(cluster.history)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
     commit_commands(cluster, b"abandoned", 5)
     late_disks = copy_disks(cluster)
+    witnesses = {name: node.disk.witness for name, node in cluster.nodes.items()}
+    restored_index = cluster.nodes["b"].restored_index
     roll_back_group(cluster, original_disks, 10, is_backup=False)
     cluster.history[:] = history
     commit_commands(cluster, b"new", 5)
+
+    def mount_abandoned_disk(name, witness):
+        mount_disk(cluster, name, late_disks[name])
+        cluster.nodes[name].disk.witness = witness
+        cluster.nodes[name].restored_index = restored_index
+
+    return cluster, mount_abandoned_disk, witnesses
+
+
+def assert_replica_a_keeps_its_entries(cluster):
+    node = cluster.nodes["a"]
+    for _ in range(2):
+        cluster.run_for(30_000)
+        assert node.disk.set_aside_count == 0
+        assert node.replica.application.get_commands()[-1] == b"new4"
+        assert sorted(node.raft.history.rejected_terms) == ["b"]
+        cluster.restart("b")
+
+
+@pytest.mark.parametrize("witness_kind", ["own", "current", "without anchor"])
+def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_restore(witness_kind):
+    """With its own witness, "b" is trusted, and this looks like a reboot after an override."""
+    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses()
     for name in "bc":
         cluster.crash(name)
-    witness = cluster.nodes["b"].disk.witness
-    for name in "bc":
-        mount_disk(cluster, name, late_disks[name])
-    cluster.nodes["b"].disk.witness = witness  # Its machine has not rebooted.
+    witness = witnesses["b"] if witness_kind == "own" else cluster.nodes["b"].disk.witness
+    mount_abandoned_disk(
+        "b", remove_anchor(witness) if witness_kind == "without anchor" else witness
+    )
+    mount_abandoned_disk("c", None)
     cluster.run_for(5000)
     for name in "bc":
         cluster.start(name)
-    assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, False, False]
-    cluster.run_for(30_000)
-    node = cluster.nodes["a"]
-    assert node.disk.set_aside_count == 0
-    assert node.replica.application.get_commands()[-1] == b"new4"
-    assert node.raft.history.describe_conflict()
+    trust = [node.replica.is_trusted for node in cluster.nodes.values()]
+    assert trust == [True, witness_kind == "own", False]
+    assert_replica_a_keeps_its_entries(cluster)
+
+
+def test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned_restore():
+    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses()
+    mount_abandoned_disk("b", witnesses["b"])
+    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
+    cluster.run_for(5000)
+    for name in "bc":
+        cluster.start(name)
+    assert_replica_a_keeps_its_entries(cluster)
+
+
+@pytest.mark.parametrize("lost_batch_count", [0, 1])
+def test_witness_without_anchor_trusts_its_own_disk(lost_batch_count):
+    cluster = start_group()
+    commit_commands(cluster, b"kept", 10)
+    node = cluster.nodes["b"]
+    witness = node.disk.witness
+    commit_commands(cluster, b"unwitnessed", lost_batch_count)
+    cluster.crash("b")
+    node.disk.witness = remove_anchor(witness)
+    cluster.start("b")
+    assert node.replica.is_trusted
 
 
 @pytest.mark.xfail(strict=True, reason="a checkpoint has a lineage only from protocol version 8 on")

@@ -5,6 +5,7 @@ commit. A backup forgets the terms that followed it, and a disk that has them ca
 """
 
 import logging
+from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.errors import DivergedState
@@ -13,6 +14,8 @@ from stickystats.consensus.messages import (
     BaseMessage,
     LineageAppend,
     PreVoteRequest,
+    QuorumProof,
+    QuorumRequest,
     ReadRequest,
     Rejection,
     VoteRequest,
@@ -27,8 +30,6 @@ logger = logging.getLogger(__name__)
 # More than the elections between a backup and its restore. It is below `MIN_TERM_GAP`, so an old
 # disk that wins the first election does not count as a quorum override.
 RESTORE_TERM_INCREMENT = 100_000
-# In election timeouts. A leader without a quorum steps down within 4.
-ABANDONED_TERM_TIMEOUT_COUNT = 5
 FULL_SUPPORT_LEVEL = 2  # See `Leader.get_support_level`.
 
 
@@ -42,10 +43,10 @@ class HistoryGuard:
     def __init__(self, raft: "Raft") -> None:
         self._raft = raft
         self.restore: Restore | None = None  # Until an entry after the backup is committed.
+        self.get_restored_term: Callable[[], int | None] = lambda: None  # See `is_from_restore`.
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
         self._confirmed_term = 0  # The latest in which a rejected leader has proved a commit.
         self._support_level = 0  # Of the leader that this replica follows.
-        self._earlier_leader = (0, 0.0)  # Its term, and when this replica enters that term.
 
     def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
         """Call this at boot. A stored commit index above `index` means that the restore ended."""
@@ -62,7 +63,7 @@ class HistoryGuard:
         does not disturb it.
         """
         raft, restore = self._raft, self.restore
-        term = max(raft.term, raft.log.get_last_position()[0])  # See `check_abandoned_term`.
+        term = max(raft.term, raft.log.get_last_position()[0])  # See `receive_quorum_proof`.
         if restore is None or term - restore.last_term > MIN_TERM_GAP:
             return term + 1  # A second gap would count as a quorum override.
         return max(term + 1, restore.first_term)
@@ -94,29 +95,38 @@ class HistoryGuard:
                 f"the leader's entry {restore.last_index + 1} is from before the restore"
             )
 
-    def check_abandoned_term(self, message: Append) -> bool:
-        """Return whether this replica's term must not depose the sender, whose term is lower.
+    def is_from_restore(self) -> bool:
+        """† Return whether the history's latest term gap is a restore. Only a commit supports it.
 
-        The group would take a term from an abandoned restore or override for a new override. An
-        untrusted replica may forget its term, as an empty disk does. It waits, because a leader
-        that a real override has bypassed steps down at its next quorum check.
+        Counterexample: a restore has witnesses of its own. The group returns to its original disks
+        and commits x. B starts from the restore, C reboots and copies B, and A discards x.
+        """
+        first_term = self.get_restored_term()
+        return first_term is not None and self._raft.term - first_term <= MIN_TERM_GAP
+
+    def check_abandoned_term(self, sender: str, message: Append) -> bool:
+        """Return whether this replica's term must not depose `sender`, whose term is lower.
+
+        The group would take a term from an abandoned restore or override for a new override.
         """
         raft = self._raft
-        is_supported = self._get_support_level(message) == FULL_SUPPORT_LEVEL
-        if raft.is_trusted or not is_supported or raft.term - message.term <= MIN_TERM_GAP:
+        has_term_gap = raft.term - message.term > MIN_TERM_GAP
+        if raft.is_trusted or not has_term_gap or not isinstance(message, LineageAppend):
             return False
-        if self._earlier_leader[0] != message.term:
-            wait_ms = ABANDONED_TERM_TIMEOUT_COUNT * raft.settings.election_timeout_ms
-            self._earlier_leader = (message.term, raft.now_ms + wait_ms)
-        elif raft.now_ms >= self._earlier_leader[1]:
-            logger.warning("the group has abandoned term %d for term %d", raft.term, message.term)
-            raft.enter_term(message.term)
+        raft.outbox.append((sender, QuorumRequest(message.term, raft.boot.nonce, raft.term)))
         return True
 
-    def is_term_withheld(self, peer_term: int) -> bool:
-        """Return whether a reply to a pre-vote must wait for `check_abandoned_term`."""
+    def receive_quorum_proof(self, proof: QuorumProof) -> None:
+        """† An untrusted replica forgets its term only for a quorum that formed after its boot.
+
+        Counterexample for a timeout: an override bypasses the paused leader A, and B and C commit x
+        and reboot. Further pauses keep A in office without a quorum, and B and C copy it.
+        """
         raft = self._raft
-        return raft.now_ms < self._earlier_leader[1] and raft.term - peer_term > MIN_TERM_GAP
+        is_current = proof.request == QuorumRequest(proof.term, raft.boot.nonce, raft.term)
+        if is_current and not raft.is_trusted:
+            logger.warning("the group has abandoned term %d for term %d", raft.term, proof.term)
+            raft.enter_term(proof.term)
 
     def record_append(self, message: Append) -> None:
         """Call this before the append of the current term's leader is compared with the log."""

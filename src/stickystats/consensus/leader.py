@@ -12,6 +12,8 @@ from stickystats.consensus.messages import (
     Boot,
     Entry,
     LineageAppend,
+    QuorumProof,
+    QuorumRequest,
     ReadReply,
     Rejection,
     TimeoutNow,
@@ -30,6 +32,7 @@ class Progress:
     is_probing: bool = False  # no entries are sent until the follower confirms `sent_index`
     is_trusted: bool = False
     is_nonce_proposed: bool = False
+    is_empty: bool = False  # its latest rejection offered no entry
     match_index: int = 0
     trusted_match_index: int = 0
     round_number: int = 0
@@ -37,6 +40,8 @@ class Progress:
     sent_round_number: int = 0
     sent_commit_index: int = 0
     awaited_index: int = 0  # the follower waits for this index to commit
+    quorum_request: QuorumRequest | None = None
+    quorum_round_number: int = 0  # the first round after `quorum_request` arrived
 
 
 class PendingRead(NamedTuple):
@@ -82,6 +87,10 @@ class Leader:
                 progress.sent_index = reply.received_index
                 progress.is_probing = False
         elif reply.rejected_index > progress.match_index:
+            progress.is_empty = reply.hint_index == 0
+            if self._is_copy_deferred(progress):
+                progress.is_probing = True
+                return
             index = self._raft.log.find_possible_match(reply.hint_index, reply.hint_term)
             index = max(index, progress.match_index)
             if index < progress.sent_index or not progress.is_probing:
@@ -137,7 +146,32 @@ class Leader:
             return FULL_SUPPORT_LEVEL
         holders = {name: it for name, it in self.progress.items() if it.match_index >= first_index}
         has_majority = raft.quorum.is_reached(dict.fromkeys((raft.name, *holders), True))
-        return has_majority + (raft.is_trusted or any(it.is_trusted for it in holders.values()))
+        level = has_majority + (raft.is_trusted or any(it.is_trusted for it in holders.values()))
+        return min(level, 1) if raft.history.is_from_restore() else level
+
+    def _is_copy_deferred(self, progress: Progress) -> bool:
+        """† Without support, an empty follower gets no entry until every other follower has them.
+
+        Counterexample: A starts with a disk of a longer lost history, B with an empty one, and C
+        reboots. B copies A, and C discards its committed entries for that majority.
+        """
+        return (
+            (progress.is_empty or progress.nonce is None)
+            and self.get_support_level() == 0
+            and any(
+                not it.is_empty and it.match_index < self.first_index
+                for it in self.progress.values()
+            )
+        )
+
+    def answer_quorum_request(self, sender: str, request: QuorumRequest) -> None:
+        """Send a proof once a round after `request` is confirmed. Each append repeats `request`."""
+        progress = self.progress[sender]
+        if progress.quorum_request != request:
+            progress.quorum_request, progress.quorum_round_number = request, self._round_number + 1
+            self._is_round_due = True
+        elif self._is_round_confirmed(progress.quorum_round_number):
+            self._raft.outbox.append((sender, QuorumProof(self._raft.term, request)))
 
     def add_read(self, requester: str, request_id: bytes) -> None:
         read = self.reads.get(requester)
@@ -294,7 +328,7 @@ class Leader:
             entries,
             progress.sent_commit_index,
             self._round_number,
-            index == raft.log.base_index,
+            index == raft.log.base_index and not self._is_copy_deferred(progress),
         )
         if raft.get_peer_version(name) < LINEAGE_PROTOCOL_VERSION:
             message = Append(*fields)

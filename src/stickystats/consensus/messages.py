@@ -120,6 +120,17 @@ class ReadReply(BaseMessage, tag=10):
     commit_index: int
 
 
+class QuorumRequest(BaseMessage, tag=301):
+    """Asks the leader of `term` to confirm a new round, in which the sender takes no part."""
+
+    nonce: bytes
+    own_term: int  # the sender's, which must not depose the leader
+
+
+class QuorumProof(BaseMessage, tag=302):
+    request: QuorumRequest
+
+
 class TimeoutNow(BaseMessage, tag=11):
     """The leader's instruction to start an election without a pre-vote."""
 
@@ -210,6 +221,8 @@ Message = (
     | Proposal
     | ReadRequest
     | ReadReply
+    | QuorumRequest
+    | QuorumProof
     | TimeoutNow
     | ChunkRequest
     | Chunk

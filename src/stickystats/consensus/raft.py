@@ -29,6 +29,8 @@ from stickystats.consensus.messages import (
     PreVoteReply,
     PreVoteRequest,
     Proposal,
+    QuorumProof,
+    QuorumRequest,
     ReadRequest,
     Rejection,
     TimeoutNow,
@@ -142,7 +144,7 @@ class Raft:
         # In order of frequency.
         if isinstance(message, Append):
             if not is_current:
-                if self.history.check_abandoned_term(message):
+                if self.history.check_abandoned_term(sender, message):
                     return
                 # The term deposes the stale leader; the other fields claim nothing.
                 self.outbox.append((sender, PreVoteReply(self.term, message.term, False, False)))
@@ -167,7 +169,11 @@ class Raft:
                 self._receive_proposal(sender, message)
             case ReadRequest() if is_current and self.leader:
                 self.leader.add_read(sender, message.request_id)
-            case PreVoteRequest() if not self.history.is_term_withheld(message.term):
+            case QuorumRequest() if is_current and self.leader:
+                self.leader.answer_quorum_request(sender, message)
+            case QuorumProof():
+                self.history.receive_quorum_proof(message)
+            case PreVoteRequest():
                 self.election.receive_pre_vote_request(sender, message)
             case PreVoteReply():
                 self.election.receive_pre_vote_reply(sender, message)

@@ -1,8 +1,10 @@
 """Boot: rebuild the log from the disk, repair damage, and decide whether the disk is trusted."""
 
 import logging
+from collections import deque
 
 from stickystats.consensus.errors import DamagedState, UnrecoverableState
+from stickystats.consensus.lineage import UNKNOWN_BOOT_ID
 from stickystats.consensus.log import Log
 from stickystats.consensus.messages import Boot, Checkpoint
 from stickystats.consensus.settings import Settings
@@ -55,6 +57,8 @@ class Recovery:
         self._start_indexes: dict[int, int] = {}
         self._end_offset = 0
         self._has_torn_tail = False
+        # The (term, vote, last position) of the last batches. A witness lags by at most one.
+        self._last_states: deque[tuple[int, Boot | None, tuple[int, int]]] = deque(maxlen=2)
 
         try:
             self.checkpoint = disk.database.open()
@@ -110,8 +114,12 @@ class Recovery:
         is_recent = has_vote and self.log.get_last_position() >= witness.last_position
         # A disk from another history can have later terms without those entries.
         index, boot_id = witness.anchor
-        has_commits = index <= self.log.last_index
-        return is_recent and has_commits and not self.log.lineage.conflicts_with(index, boot_id)
+        own_boot_id = self.log.lineage.get_boot_id(index)
+        if UNKNOWN_BOOT_ID in (boot_id, own_boot_id):  # As under protocol version 7.
+            has_history = (witness.term, witness.vote, witness.last_position) in self._last_states
+        else:
+            has_history = boot_id == own_boot_id
+        return is_recent and index <= self.log.last_index and has_history
 
     def _replay_segment(self, number: int, is_last: bool) -> None:
         data = self._disk.segments.read(number)
@@ -130,6 +138,8 @@ class Recovery:
 
     def _replay_batch(self, batch: Batch) -> None:
         self.term, self.vote = batch.term, batch.vote
+        if (state := (batch.term, batch.vote, batch.get_last_position())) not in self._last_states:
+            self._last_states.append(state)
         self.required_index, self.required_term = batch.required_index, batch.required_term
         if batch.commit_index > self.commit_index:
             self.commit_index, self._commit_term = batch.commit_index, batch.term
