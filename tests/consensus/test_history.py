@@ -646,6 +646,19 @@ def test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned
     assert_replica_a_keeps_its_entries(cluster)
 
 
+@pytest.mark.xfail(strict=True, reason="a recovering replica yields to any trusted leader")
+def test_rebooted_replicas_keep_their_entries_for_a_trusted_abandoned_restore():
+    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses()
+    for name, files in copy_disks(cluster).items():
+        mount_disk(cluster, name, files)
+    mount_abandoned_disk("b", witnesses["b"])
+    cluster.run_for(5000)
+    for name in cluster.nodes:
+        cluster.start(name)
+    cluster.run_for(30_000)
+    assert cluster.nodes["a"].disk.set_aside_count == 0
+
+
 @pytest.mark.parametrize("lost_batch_count", [0, 1])
 def test_witness_without_anchor_trusts_its_own_disk(lost_batch_count):
     cluster = start_group()
