@@ -45,7 +45,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [separate-machines.md](separate-machines.md) | Version 0.7.0 on separate machines: the questions, the sizes and the bottlenecks |
 | [signatures.md](signatures.md) | Verifying a release's signatures |
 | [model-exemptions.md](model-exemptions.md) | Three exemptions of the simulator's model |
-| [signing-key.md](signing-key.md) | The secret of the coordinator's signing key |
+| [signing-key.md](signing-key.md) | The secret of the coordinator's signing key, and why an upgraded network adopts none |
 | [site-balancing.md](site-balancing.md) | Which replica scans a prepare, and the order of calls under overload |
 | [site-cpu.md](site-cpu.md) | A site's validation, noise and sealing per release, and heavy scans beside light ones |
 | [site-delegation.md](site-delegation.md) | What a batch and a release cost a site, and scans on its followers |

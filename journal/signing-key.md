@@ -1,50 +1,44 @@
-# The coordinator's signing key has its own secret
+# The coordinator's signing key has its own secret, in new networks only
 
 ## Problem
 
 The MACs of log positions, decisions and payers used a key derived from the first administrator's token hash, the only secret
 in the genesis file. Only the coordinator verifies them, so no site has to learn a key. The difficulty is a rollback: a log
-from before a new key must still recognize what was signed after it, or it takes a true position for a forgery and misses its
-own rollback.
+must recognize what any lost history has signed, or it takes a true position for a forgery and misses its own rollback.
 
 ## Design
 
-A new network's genesis file has a random secret, which never enters the log. Nothing else changes for it.
+A new network's genesis file has a random secret, which never enters the log. Every replica and backup has that file, so all histories
+have one key, and a signature that fails is a forgery. A network from before 0.8.0 keeps its key. Neither key can be replaced.
 
-An upgraded network logs `AdoptSigningKey` once it has rules version 3 and has tested one site's position. From then on each
-signature has two MACs, in the existing fields, so that sites of 0.7.0 store both:
+## The attempt for upgraded networks
 
-| Signed | By the genesis key | By the logged key |
-|---|---|---|
-| Position | `signature`, 16 bytes | The last 8 bytes of `chain_hash`; later segments have a hash of 8 bytes |
-| Decision, payer | The first 8 bytes of `signature` | The last 8 |
+279bf9ed logged a second key once the group had rules version 3. Each signature had a MAC by either key, in the existing fields. A log with
+the key required both, except from a site that had yet to report or be repaired at the adoption. The secret was a hash of `authority.key`, or
+random on a machine without that file. Its tests and a rolling upgrade passed. An independent tester (a model) then showed two losses on real processes:
 
-A log without the key checks the first MAC. A log with it requires both, except:
+| History | Loss |
+|---|---|
+| The coordinator returns to disks from before the upgrade, adopts another random key, and returns to disks from after it. | No epoch started. 7 of 10 releases got 404, and a quota showed 3 of 10. |
+| A backup from 0.7.0 is restored, and a site that joined after it is invited again. | That site's true decisions were rejected. A quota fell from 10 to 0. |
 
-- from a site that had yet to report or be repaired at the adoption, until it has. It can hold signatures of a lost history.
-- for the decision of an attempt that started before the adoption and that a drop left unsettled, with its own release id.
+The author had listed both as remaining limits, and guessed wrongly that they were rare and mild. The first needs only the layout that `docs/deployment.md` prescribes.
+The adoption was removed, because a missed rollback after an ordinary fault is worse than a forgery that needs a cheating site with a leaked token.
 
 ## Options
 
+Apart from 279bf9ed, each was judged by reading.
+
 | Option | Result |
 |---|---|
+| Also accept the old MAC in a cold start check, in an epoch, and from each site that joins | It covers both histories. But a forger then only waits for a reboot, and a site that `confirm-sites` skipped under 0.7.0 still returns a true old signature later. |
+| Start an epoch if two sites report the same unverifiable fence | A lost position can be at one site only. |
+| Stop at an unverifiable position, and ask the operator | The forger then stops the network instead, and the operator cannot tell either. |
 | A new key file | The operator must copy it to every machine during a rolling upgrade, and older backups lack it. |
-| Only a key derived from `authority.key` | The first plan. Every backup has that file, but a replica's machine need not, and `--replace-authority` deletes it. It needed a copy of the key per replica, and still missed a rollback on a machine that lacked both. |
-| Only a random key in the log | Old disks miss their rollback. |
-| Splitting a position's `signature` too | Machine images from before the upgrade run 0.7.0, which would reject every later position. That is the likeliest rollback after an upgrade. |
-| Accepting the old MAC for any attempt number below the adoption | A forger chooses the number. |
-| Adopting in the entry that raises the rules | A log without sites would trust none of those that join it again. |
+| Only a key derived from `authority.key` | A replica's machine need not have that file, and `--replace-authority` deletes it. |
 
-The logged secret is a hash of `authority.key` if the leader's machine has that file, and otherwise random. With the former,
-two histories that diverged before the adoption get the same key.
+The token's holder can produce every byte that a lost history of 0.7.0 could have signed. So the old key can be refused only once no such history can return,
+which the coordinator cannot observe. What is left to try is an operator's command that states it, after every site was repaired and the older backups and images were
+deleted, and that writes one secret into every genesis file.
 
-## Cost and what remains
-
-One entry, and a second MAC per signature in upgraded networks. A forger who has the token must guess 64 bits online.
-
-- A token's holder can forge during the exceptions above. That is unavoidable for true signatures of 0.7.0, which it could have made.
-- A site that joined after a backup from 0.7.0 is unknown at the adoption. Its lost commits from 0.7.0 count as unsigned, so they need a
-  second site's report.
-- If the two histories' keys differ, disks of the first that return after the second has run do not notice their rollback.
-  Neither does a log whose `confirm-sites` under 0.7.0 skipped the only site with a lost position, if that site returns after the adoption.
-- Neither key can be replaced.
+`test_token_starts_no_epoch_in_an_upgraded_network` in `tests/coordinator/recovery/test_signing_key.py` is expected to fail.

@@ -7,7 +7,7 @@ decision, which charges any analyst's quota in a repair.
 
 **Cause.** The key was a hash of the token's hash, the only secret that every replica and backup had.
 
-**Fix.** A secret in a new network's genesis, and a logged key in an upgraded one. [signing-key.md](../signing-key.md) has the design,
-the rejected options, the cost and what remains.
+**Fix.** A secret in a new network's genesis. The bug stays open in an upgraded network, whose logged key hid rollbacks and was removed.
+[signing-key.md](../signing-key.md) has that attempt and the options.
 
-**Test.** `tests/coordinator/recovery/test_signing_key.py`, and the simulator's preset `forgeries`.
+**Test.** `tests/coordinator/recovery/test_signing_key.py`, which has the expected failure too.

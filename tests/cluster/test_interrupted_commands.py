@@ -14,16 +14,11 @@ from stickystats.cluster.certificates.authority import add_authority
 from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
-from stickystats.cluster.provisioning.groups import read_authority
+from stickystats.cluster.provisioning.groups import AUTHORITY_KEY_NAME, read_authority
 from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.demo.synthetic import SCHEMA_PATH
 from stickystats.privacy.amounts import parse_cost
-from stickystats.runtime.config import (
-    AUTHORITY_KEY_NAME,
-    ConfigError,
-    load_group_config,
-    load_node_config,
-)
+from stickystats.runtime.config import ConfigError, load_group_config, load_node_config
 from stickystats.runtime.net.certificates import find_oldest_issuer, list_fingerprints
 from stickystats.runtime.net.rpc import GroupClient
 from tests.support.file_faults import run_with_fault

@@ -150,8 +150,6 @@ def create_prepare(attempt, queries, roster=ROSTER, snapshots=None, floor=0, sup
 class HonestCoordinator(DirectGroup):
     """A coordinator connected to honest sites, in whose name a test can send other messages."""
 
-    signing_secret = b""  # Read at each start.
-
     def __init__(self, unit="epsilon"):
         genesis = fixtures.create_coordinator_genesis(SITE_NAMES, {DATASET: SITE_NAMES}, unit, {})
 
@@ -169,7 +167,6 @@ class HonestCoordinator(DirectGroup):
                 genesis,
                 lambda job: self.tasks.append(lambda: run_assembly(job)),
                 int,
-                self.signing_secret,
             )
 
         super().__init__(create_application)

@@ -204,9 +204,8 @@ class CoordinatorGroup(Group):
             node.call_later(5 * world.random.random(), self._run_assembly, node, job)
 
         origin = world.random.randbytes(16)
-        secret = origin[::-1] if world.profile.adopts_signing_key else b""
         coordinator = ObservedCoordinator(
-            handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms, secret
+            handle, origin, self._genesis, start_assembly, node.get_wall_clock_ms
         )
         coordinator.serves_reads = node is self.nodes[0]
         return coordinator

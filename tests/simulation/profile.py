@@ -74,7 +74,6 @@ class Profile:
     conflict_rate: float  # The probability that a yes vote is answered by a commit and an abort.
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
     isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
-    adopts_signing_key: bool = False  # As a network from version 0.7.0 does.
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
     abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
     upgrades_replicas: bool = False
@@ -302,8 +301,7 @@ PRESETS = {
         "burst_size": 1,
     },
     "forgeries": _PROTOCOL
-    | {"rollback_targets": ("coordinator",), "query_count": 36, "forgery_rate": 1, "scan_ms": 250}
-    | {"adopts_signing_key": True},
+    | {"rollback_targets": ("coordinator",), "query_count": 36, "forgery_rate": 1, "scan_ms": 250},
     "lost_quotas": _PROTOCOL
     | {"rollback_targets": ("coordinator",), "query_count": 36, "quota_count": 4},
     "incarnations": _PROTOCOL

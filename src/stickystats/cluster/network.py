@@ -37,7 +37,6 @@ from stickystats.coordinator.state.registry.overview import (
 )
 from stickystats.coordinator.state.registry.sites import check_site_name
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
-from stickystats.coordinator.state.signing_key import SIGNING_SECRET_BYTES
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
@@ -59,6 +58,7 @@ ADMINISTRATOR_NAME = "admin"
 DEFAULT_TIMEOUT_S = 30.0
 DEFAULT_INVITATION_LIFETIME = timedelta(days=7)
 MAX_INVITATION_LIFETIME = timedelta(days=90)
+SIGNING_SECRET_BYTES = 32
 
 
 class NewCoordinator(NamedTuple):

@@ -16,7 +16,6 @@ import msgspec
 CONFIG_FORMAT = 1
 COORDINATOR_GROUP = "coordinator"
 NODE_CONFIG_NAME = "node.toml"
-AUTHORITY_KEY_NAME = "authority.key"
 GROUP_CONFIG_NAME = "group.toml"
 # An API response header: `NAME=URL` of each moved coordinator replica, as in a query string.
 MOVED_REPLICAS_HEADER = "Moved-Replicas"

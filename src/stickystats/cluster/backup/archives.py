@@ -49,6 +49,7 @@ from stickystats.cluster.network import check_removed_sites
 from stickystats.cluster.node import check_node_files
 from stickystats.cluster.processes import POLL_INTERVAL_S, ClusterError
 from stickystats.cluster.provisioning.groups import (
+    AUTHORITY_KEY_NAME,
     MEMORY_DIRECTORY,
     create_missing_replica,
     create_witness_path,
@@ -68,7 +69,6 @@ from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.backup_directory import lock_backup_directory, write_backup_time
 from stickystats.runtime.config import (
-    AUTHORITY_KEY_NAME,
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
     Role,

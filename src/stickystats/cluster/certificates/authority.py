@@ -15,10 +15,11 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from stickystats.cluster.certificates.credentials import check_running_replicas, sign_revocations
 from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.provisioning.groups import (
+    AUTHORITY_KEY_NAME,
     AUTHORITY_NAME,
     list_usable_authorities,
 )
-from stickystats.runtime.config import AUTHORITY_KEY_NAME, COORDINATOR_GROUP, load_group_config
+from stickystats.runtime.config import COORDINATOR_GROUP, load_group_config
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.certificates import (
     check_authority,

@@ -24,7 +24,6 @@ from stickystats.protocol.keys import encode_site_keys, generate_site_keys, get_
 from stickystats.protocol.messages import Message
 from stickystats.protocol.roster import Member
 from stickystats.runtime.config import (
-    AUTHORITY_KEY_NAME,
     COORDINATOR_GROUP,
     GROUP_CONFIG_NAME,
     NODE_CONFIG_NAME,
@@ -47,6 +46,7 @@ from stickystats.runtime.net.connection import ADMIN_NAME
 
 MEMORY_DIRECTORY = Path("/dev/shm")
 AUTHORITY_NAME = "authority.pem"
+AUTHORITY_KEY_NAME = "authority.key"
 GENESIS_NAME = "genesis"
 _GENERATED_FIELDS = (
     "name",

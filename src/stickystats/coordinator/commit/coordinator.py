@@ -60,7 +60,6 @@ class Coordinator:
 
     `origin` is random per process. `start_assembly` must not call back into the coordinator, but
     reports each release of its job later, to `finish_assembly`.
-    If `genesis` has no secret and the log no key, this replica proposes `signing_secret` as that.
     Callbacks of `submit` and `watch_release` run once their entry is fully applied.
     """
 
@@ -71,13 +70,11 @@ class Coordinator:
         genesis: tuple[commands.GenesisItem, ...],
         start_assembly: Callable[[BatchJob], None],
         get_time_ms: Callable[[], int],
-        signing_secret: bytes = b"",
     ) -> None:
         self._group = group
         self._origin = origin
         self._genesis = genesis
-        self._signing_secret = signing_secret
-        self.signer: Signer
+        self.signer = Signer(genesis)
         self._start_assembly = start_assembly
         self._get_time_ms = get_time_ms
         self._now_ms = 0.0
@@ -180,7 +177,6 @@ class Coordinator:
     def restore(self, state: bytes | None) -> None:
         self._request_flush()
         self.machine = RecoveryMachine(self._group.records, state, self)
-        self.signer = Signer(self._genesis, self.machine)
         self._site_checks = SiteChecks(self.machine, self.signer, self._propose)
         self._closed_ids = list(self._watchers)
         self.on_registry_change()
@@ -425,7 +421,6 @@ class Coordinator:
         self._skip_site_attempts(link)
         self._repeat_revocations(link, status.lost_revocation_ids)
         self._record_versions(link)
-        self._adopt_signing_key(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
 
@@ -434,13 +429,6 @@ class Coordinator:
         if rules_version > self._proposed_rules_version:
             self._proposed_rules_version = rules_version
             self._propose(commands.AdoptRules(rules_version))
-
-    def _adopt_signing_key(self, link: Link) -> None:
-        """Call after a site's position was tested: a log without sites cannot know its rollback."""
-        is_supported = self.machine.state.rules_version >= 3 and self._has_incarnation()
-        is_needed = self._signing_secret and self.signer.needs_signing_key
-        if is_supported and is_needed and link.take_log_credit(0, self._now_ms):
-            self._propose(commands.AdoptSigningKey(self._signing_secret))
 
     def _record_versions(self, link: Link) -> None:
         versions = {

@@ -1,7 +1,7 @@
 """Adds the entries of cold starts, rollbacks and epochs to the coordinator's state machine."""
 
 from stickystats.consensus.interface import Records
-from stickystats.coordinator.recovery import cold_start, epoch, key_adoption, suspension
+from stickystats.coordinator.recovery import cold_start, epoch, suspension
 from stickystats.coordinator.recovery.archived_positions import advance_archived_positions
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair.cancellations import recover_cancellations
@@ -75,8 +75,6 @@ class RecoveryMachine(CoordinatorMachine):
                 # The test runs in the log too, because a deposed leader lacks the latest position.
                 if self.positions.reveals_rollback(entry.lost_position):
                     epoch.start_epoch(state, self.positions, entry.lost_position.epoch)
-            case commands.AdoptSigningKey():
-                key_adoption.adopt_signing_key(state, self.positions, entry)
             case commands.ConfirmSite():
                 self._confirm_site(entry)
             case commands.CheckSite():
@@ -173,7 +171,6 @@ class RecoveryMachine(CoordinatorMachine):
             self.registry.apply(commands.RecordLostRevocations(revocation_ids))
 
     def _retry_after_report(self) -> None:
-        key_adoption.remove_recovered_sites(self.state)
         self.admission.retry_waiting()
         if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
             self._refresh_datasets()

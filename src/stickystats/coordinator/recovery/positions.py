@@ -8,7 +8,6 @@ per entry.
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state.model import CoordinatorState
-from stickystats.coordinator.state.signing_key import KEYED_HASH_BYTES
 from stickystats.protocol.messages import SHORT_DIGEST_BYTES, LogPosition
 from stickystats.query.identity import hash_fields
 
@@ -30,8 +29,7 @@ class LogPositions:
         state, last_sequence = self._state, self._state.log_sequence.to_bytes(8)
         self._records.put(SEGMENT_PREFIX + state.log_chain_hash, last_sequence)
         chain_hash = hash_fields("log segment", state.log_chain_hash, last_sequence, nonce)
-        size_bytes = KEYED_HASH_BYTES if state.signing_key else SHORT_DIGEST_BYTES
-        state.log_chain_hash = chain_hash[:size_bytes]
+        state.log_chain_hash = chain_hash[:SHORT_DIGEST_BYTES]
         state.fence_id = state.fence_id or state.log_chain_hash
 
     def start_fence(self, nonce: bytes = b"") -> None:
@@ -41,15 +39,9 @@ class LogPositions:
 
     def reveals_rollback(self, position: LogPosition) -> bool:
         """Return whether this log lacks the authentic `position`, and no epoch has followed it."""
-        last_sequence = self._get_last_sequence(position.chain_hash)
-        return position.sequence > last_sequence and position.epoch >= self._state.epoch
-
-    def _get_last_sequence(self, chain_hash: bytes) -> int:
-        """Return -1 if this log lacks the segment."""
-        candidates = (chain_hash[:KEYED_HASH_BYTES], chain_hash)
-        if self._state.log_chain_hash in candidates:
-            return self._state.log_sequence
-        for candidate in candidates:
-            if (record := self._records.get(SEGMENT_PREFIX + candidate)) is not None:
-                return int.from_bytes(record)
-        return -1
+        state = self._state
+        last_sequence = state.log_sequence
+        if position.chain_hash != state.log_chain_hash:
+            record = self._records.get(SEGMENT_PREFIX + position.chain_hash)
+            last_sequence = -1 if record is None else int.from_bytes(record)
+        return position.sequence > last_sequence and position.epoch >= state.epoch

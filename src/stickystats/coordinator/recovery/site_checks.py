@@ -37,7 +37,7 @@ class SiteChecks:
         if (
             position is not None
             and self._positions.reveals_rollback(position)
-            and self._signer.is_position_authentic(link.name, position)
+            and self._signer.is_position_authentic(position)
         ):
             if link.take_log_credit(0, now_ms):
                 self._propose(StartEpoch(position))
@@ -81,9 +81,7 @@ class SiteChecks:
             for request in (state.requests.values() if has_view and proofs else ())
             if not request.is_decided
             and (decision := proofs.get(request.attempt))
-            and self._signer.is_decision_authentic(
-                link.name, request.attempt, request.release_id, decision
-            )
+            and self._signer.is_decision_authentic(request.attempt, request.release_id, decision)
         )
         reported_ids = status.lost_revocation_ids
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()

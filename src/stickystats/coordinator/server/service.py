@@ -29,7 +29,6 @@ from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.server.membership import MembershipServer
 from stickystats.coordinator.server.replica_origins import ReplicaOrigins
 from stickystats.coordinator.server.restored_token import confirm_restored_token
-from stickystats.coordinator.server.signing_secret import create_signing_secret
 from stickystats.coordinator.state.commands import (
     SUBMIT_METHOD,
     Admit,
@@ -144,7 +143,6 @@ class CoordinatorService:
                 self._assembler.assemble_batch(job, self._finish_assembly)
             ),
             get_time_ms,
-            create_signing_secret(self._config),
         )
         # Deferred, because closing a connection calls back into the coordinator.
         loop = asyncio.get_running_loop()

@@ -657,12 +657,6 @@ class AdoptRules(Message, frozen=True, tag=130):
     rules_version: int  # See `CoordinatorState`.
 
 
-class AdoptSigningKey(Message, frozen=True, tag=340):
-    """See `recovery.key_adoption`. Only the first one takes effect."""
-
-    secret: bytes
-
-
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
 
@@ -698,7 +692,6 @@ AnyEntry = (
     | ConfirmView
     | RecordGroupVersion
     | AdoptRules
-    | AdoptSigningKey
     | ContinueSweeps
     | ActivateRosters
     | SkipAttempts

@@ -15,7 +15,6 @@ from stickystats.coordinator.state.request_parts import (
     RequestForm,
 )
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
-from stickystats.coordinator.state.signing_key import SigningKey
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.legacy_state import FormerlyInline
@@ -388,7 +387,6 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     last_archived_attempt: Since8[int] = 0  # Of the sample of the latest `Site.archived_position`.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
-    signing_key: Since8[SigningKey | None] = None
     # The fields of a `LogPosition`; see `recovery.positions`.
     epoch: int = 0
     fence_id: bytes = b""

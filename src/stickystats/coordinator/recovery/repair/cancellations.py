@@ -23,13 +23,13 @@ def copy_cancellations(run: RepairRun, sites: list[str]) -> Task[None]:
         return
     query = ListCancellations(get_last_cancellation_ids(state.cancellations))
     queries = {site: query for site in sites if services.get_link(site).protocol_version >= 8}
-    for site, cancellations in (yield from run.query_sites(queries, list[Cancellation])).items():
+    for cancellations in (yield from run.query_sites(queries, list[Cancellation])).values():
         lost = [
             item
             for item in {item.cancellation_id: item for item in cancellations}.values()
             if item.dataset in state.datasets
             and not archive.has_cancellation(item.cancellation_id)
-            and services.signer.is_cancellation_authentic(site, item)
+            and services.signer.is_cancellation_authentic(item)
         ]
         for start in range(0, len(lost), MAX_ENTRY_CANCELLATIONS):
             batch = tuple(lost[start : start + MAX_ENTRY_CANCELLATIONS])

@@ -256,7 +256,7 @@ class CommitReader:
         is_authentic = self._run.services.signer.is_decision_authentic
         if record.decision and not (
             (record.attempt, record.decision) in release.first_decisions.values()
-            or is_authentic(site, record.attempt, release.release_id, record.decision)
+            or is_authentic(record.attempt, release.release_id, record.decision)
         ):
             record = replace(record, decision=None)
         if record.decision:
