@@ -11,10 +11,18 @@ from stickystats.protocol import messages
 from stickystats.protocol.added_fields import has_added_content
 from stickystats.protocol.state_format import LAST_LEGACY_STATE_FORMAT
 from stickystats.site.state import commands as site_commands
+from tests.coordinator.recovery.test_gate import ABSENT_SITE, SECOND, add_pending_request
 from tests.simulation import hosts, upgrades
+from tests.simulation.direct import DirectGroup
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.simulation.profile import PRESETS
 from tests.simulation.scheduler import require
 from tests.simulation.test_simulation import run_passing_seeds
+from tests.support.rollbacks import RestorableCoordinator
+
+
+def check_version_7_format(value):
+    require(not has_added_content(value), f"version 0.7.0 cannot decode {value!r:.300}")
 
 
 @pytest.fixture
@@ -23,7 +31,7 @@ def checked_counts(monkeypatch):
     counts, initialize = Counter(), Replica.__init__
 
     def check_value(value):
-        require(not has_added_content(value), f"version 0.7.0 cannot decode {value!r:.300}")
+        check_version_7_format(value)
         counts[type(value).__name__] += 1
         if isinstance(value, messages.Call):
             check_value(messages.decode_body(value.body))
@@ -69,3 +77,48 @@ def test_upgrade_from_version_7_keeps_every_promise(monkeypatch, checked_counts,
 def test_restore_under_version_7_keeps_every_promise(checked_counts):
     run_passing_seeds(range(10), "doubts")
     assert {"HistoryQuery", "HistoryPage"} <= checked_counts.keys()
+
+
+def cancel_pending_request(network):
+    release_id = add_pending_request(network)
+    with network.withhold_calls(messages.Prepare, ABSENT_SITE):
+        network.apply_command(coordinator_commands.CancelRelease(ADMINISTRATOR, release_id))
+    network.settle_messages()
+
+
+def submit_standing_approval(network):
+    """The site's event stays unacknowledged until the next exchange of messages."""
+    network.sites[ABSENT_SITE].submit(site_commands.UpdatePolicy(DATASET, max_dropped_sites=1))
+
+
+@pytest.mark.parametrize("use_feature", [cancel_pending_request, submit_standing_approval])
+def test_coordinator_image_of_version_7_repairs_from_upgraded_sites(monkeypatch, use_feature):
+    with monkeypatch.context() as patch:
+        patch.setattr(DirectGroup, "protocol_version", 7)
+        network = RestorableCoordinator()
+        disks = network.copy_disks()
+    network.settle_messages()
+    release_id = network.request_release(SECOND)
+    expected_document, receive = network.read_document(release_id), coordinator.Coordinator.receive
+    use_feature(network)
+
+    def receive_checked(self, peer, payload):
+        check_version_7_format(messages.decode_site_message(payload))
+        receive(self, peer, payload)
+
+    monkeypatch.setattr(coordinator.Coordinator, "receive", receive_checked)
+    network.protocol_version = 7
+    network.boot_from_disks(disks)
+    assert expected_document and network.read_document(release_id) == expected_document
+
+
+def test_status_on_a_new_connection_loses_no_field_and_repeats_no_cancellation():
+    network = RestorableCoordinator()
+    cancel_pending_request(network)
+    submit_standing_approval(network)
+    network.boot_from_disks(network.copy_disks(), is_cold_start=False)
+    assert network.machine.registry.get_view(ABSENT_SITE, DATASET).policy.max_dropped_sites == 1
+    entry_types = [
+        type(site_commands.decode_entry(entry)) for entry in network.sites[ABSENT_SITE].log
+    ]
+    assert entry_types.count(site_commands.SaveCancellations) == 1

@@ -136,7 +136,7 @@ class Status(Message, frozen=True, tag=2):
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
     package_version: Name = ""  # Of the site's leader. For display only.
     blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
-    last_cancellation_ids: Since8[LastCancellationIds] = msgspec.field(default_factory=dict)
+    last_cancellation_ids: Since8[LastCancellationIds | None] = None
 
 
 class SparseFloor(Message, frozen=True):

@@ -24,7 +24,7 @@ from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.repair_queries import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
-from stickystats.site.commit.reporting import Reporter
+from stickystats.site.commit.reporting import Reporter, encode_status
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.commit.votes.checks import CheckRunner
@@ -90,7 +90,8 @@ class Participant:
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = self._hour_start_ms = 0.0
         self._proposed_rules_version = 0  # In this term of leadership.
-        self._coordinators: dict[Peer, None] = {}
+        # The protocol version that each has acknowledged on its current connection, or 0.
+        self._coordinators: dict[Peer, int] = {}
         self._coordinator_version = 0  # Its protocol version; 0 until an acknowledgement.
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._open_queries: dict[int, _OpenQuery] = {}  # By query id.
@@ -166,7 +167,7 @@ class Participant:
         if not is_connected:
             self._coordinators.pop(peer, None)
             return
-        self._coordinators[peer] = None
+        self._coordinators[peer] = 0  # It can have returned to a machine image of version 0.7.0.
         if self.reporter is not None:
             self.reporter.request_offers()
 
@@ -197,8 +198,8 @@ class Participant:
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             blocked_datasets = self.find_blocked_datasets()
             status = self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
-            payload = encode(reset_added_fields(status, self._coordinator_version))
-            output += [(peer, payload) for peer in self._coordinators]
+            payloads = {it: encode_status(status, it) for it in set(self._coordinators.values())}
+            output += [(peer, payloads[version]) for peer, version in self._coordinators.items()]
         return output
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -209,7 +210,7 @@ class Participant:
         if isinstance(message, messages.Call):
             return self._forwarder.receive_call(peer, message, self._now_ms)
         if isinstance(message, messages.Acknowledgement):
-            self._coordinator_version = message.protocol_version
+            self._record_coordinator_version(peer, message.protocol_version)
         is_initialized = bool(self.machine.state.key_check_value)
         if self.reporter is None or self._responder is None or not is_initialized:
             return
@@ -241,6 +242,13 @@ class Participant:
             self._responder.abort_closed_attempts(message.floors)
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
+
+    def _record_coordinator_version(self, peer: Peer, version: int) -> None:
+        self._coordinator_version = version
+        if self._coordinators.get(peer, version) != version:
+            self._coordinators[peer] = version
+            if self.reporter is not None and self.machine.state.cancellations:
+                self.reporter.request_status()
 
     def receive_from_replica(self, name: str, payload: bytes) -> None:
         message = _decode_message(payload)
