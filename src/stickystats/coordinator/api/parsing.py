@@ -42,7 +42,7 @@ from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.registry.returning_rosters import (
-    is_newer_than_active,
+    find_active_equivalent,
     list_equivalent_networks,
 )
 from stickystats.coordinator.state.registry.site_counts import list_site_counts
@@ -144,9 +144,10 @@ class BodyParser:
             command, request.selected_body = repeats[min(repeats)]
             return command, request.selected_body
         command, parsed = await build_with_pin(selected_id)
-        if parsed.is_pooled and pinned_id and selected_id != pinned_id:
+        if pinned_id and selected_id != pinned_id:
             machine = self._backend.machine
-            if is_newer_than_active(machine.archive, machine.state.datasets[name], pinned_id):
+            dataset = machine.registry.get_dataset(name)
+            if not find_active_equivalent(machine.archive, dataset, pinned_id, parsed.is_pooled):
                 return await build_with_pin(pinned_id)  # Admission refuses it.
         return command, parsed
 

@@ -239,13 +239,16 @@ class Archive:
         record = self._records.get(_EQUAL_ROSTERS + members_id)
         return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
 
-    def _read_earlier_site_counts(self, roster_id: bytes) -> tuple[int, ...]:
-        """Return the distinct sizes of the larger rosters that preceded this one, newest first."""
+    def _read_earlier_site_counts(self, roster_id: bytes, is_active: bool) -> tuple[int, ...]:
+        """Return the distinct sizes of the larger rosters that preceded this one, newest first.
+
+        All of them preceded the active one, which after a rollback can have a lower version.
+        """
         roster = self.get_roster(roster_id)
         counts = [
             count
             for version, count in self._list_roster_sizes(roster.lineage)
-            if version <= roster.version and count > len(roster.members)
+            if (is_active or version <= roster.version) and count > len(roster.members)
         ]
         return tuple(dict.fromkeys(counts))
 

@@ -8,10 +8,11 @@ import pytest
 
 from stickystats.coordinator.api.cheapest_forms import resolve_site_counts
 from stickystats.coordinator.recovery.repair import entries
+from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import Commit
 from stickystats.query.errors import InvalidRequest
 from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
-from tests.simulation import direct
+from tests.simulation import direct, fixtures
 from tests.simulation.fixtures import DATASET, Table, create_roster
 from tests.simulation.test_pooled import set_max_colluding
 from tests.support.coordinator_log import build_admit_command
@@ -162,3 +163,38 @@ def test_pooled_margin_keeps_its_first_release_through_a_repair():
         assert request_release(0, margin) == expected_id
     finish_repair(coordinator)
     assert request_release(0, margin) == expected_id
+
+
+def test_margin_stays_free_after_a_rollback_loses_an_addition_and_its_drop(monkeypatch):
+    coordinator, new_site = RestorableCoordinator("rho"), SITES[3]
+    monkeypatch.setattr(fixtures, "create_join_commands", lambda *_: ())
+    coordinator.apply_command(commands.RegisterSite(fixtures.get_site_member(new_site), b"ca"))
+    coordinator.sites[new_site] = direct.HonestSite(new_site)
+    coordinator.sites[new_site].application.set_connected(direct.COORDINATOR_PEER, True)
+    with coordinator.roll_back_on_exit():
+        coordinator.apply_command(commands.ProposeRoster(DATASET, SITES[:4]))
+        coordinator.approve_offers()
+        coordinator.publish_snapshot(new_site, "s0")
+        coordinator.apply_command(build_admit_command(coordinator, BODY))
+        assert coordinator.get_site_accounts()[new_site, DATASET][0] > 0
+        coordinator.change_roster(*SITES[:3])
+    finish_repair(coordinator)
+    coordinator.approve_offers()
+    expected_accounts = coordinator.get_site_accounts()
+    release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
+    assert coordinator.read_document(release_id)
+    assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_pooled_margin_stays_free_after_the_return_of_a_site_that_version_7_dropped(monkeypatch):
+    body = BODY | {"output": "pooled"}
+    with monkeypatch.context() as patch:
+        patch.setattr(direct.DirectGroup, "protocol_version", 7)
+        coordinator = create_pooled_coordinator()
+        expected_id = coordinator.apply_command(build_admit_command(coordinator, body)).release_id
+        coordinator.change_roster(*SITES[:2])
+    coordinator.settle_messages()
+    coordinator.change_roster(*SITES[:3])
+    expected_accounts = coordinator.get_site_accounts()
+    release_id = coordinator.apply_command(build_admit_command(coordinator, body)).release_id
+    assert (release_id, coordinator.get_site_accounts()) == (expected_id, expected_accounts)

@@ -4,7 +4,9 @@ from stickystats.coordinator.state.accounting.budgets import SiteAmounts
 from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.archive import MAX_BYTES_WITHOUT_SOURCE, Archive
 from stickystats.coordinator.state.model import Account, CoordinatorState, Request, Requester
+from stickystats.coordinator.state.registry.returning_rosters import index_rosters
 from stickystats.protocol.messages import Refusal
+from stickystats.protocol.roster import get_roster_id
 
 UNRESOLVED_REFUSAL = Refusal(
     "roster_changed", "a site left the roster while the request was pending; send it again"
@@ -69,8 +71,9 @@ def upgrade_to_rules_2(state: CoordinatorState, admission: Admission) -> None:
 
 def upgrade_to_rules_3(state: CoordinatorState, archive: Archive, admission: Admission) -> None:
     state.unindexed_entry_count = state.catalogue_size  # For `question_index`.
-    for roster in archive.list_used_rosters():
+    for roster in sorted(archive.list_used_rosters(), key=lambda roster: roster.version):
         archive.add_roster_size(roster)
+        index_rosters(archive, get_roster_id(roster))
     for request in list(admission.queue.decided.values()):
         if _is_decided_without_votes(state, request):
             admission.ledger.payers.remove_request(request)

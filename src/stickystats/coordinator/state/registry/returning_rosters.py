@@ -30,12 +30,6 @@ def list_equivalent_networks(archive: Archive, network_id: bytes) -> list[bytes]
     return list(filter(archive.find_network, network_ids))
 
 
-def is_newer_than_active(archive: Archive, dataset: Dataset, network_id: bytes) -> bool:
-    """Only after a rollback. Sites can then hold pooled draws on it that the archive lacks."""
-    roster = archive.get_roster(archive.get_network(network_id).record.roster_id)
-    return roster.version > archive.get_roster(dataset.roster_id).version
-
-
 def find_active_equivalent(
     archive: Archive, dataset: Dataset, network_id: bytes, is_pooled: bool = False
 ) -> tuple[bytes, NetworkRecord] | None:
@@ -45,7 +39,10 @@ def find_active_equivalent(
         record.roster_id
     ):
         return None
-    if is_pooled and is_newer_than_active(archive, dataset, network_id):
-        return None
+    version, active_version = (
+        archive.get_roster(it).version for it in (record.roster_id, roster_id)
+    )
+    if is_pooled and version > active_version:
+        return None  # After a rollback, sites can hold pooled draws on it that the archive lacks.
     equivalent_id = get_network_snapshot_id(roster_id, dataset.lineage, record.snapshots)
     return equivalent_id, replace(record, roster_id=roster_id, missing_sites=dataset.missing_sites)

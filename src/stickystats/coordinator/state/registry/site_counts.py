@@ -21,7 +21,8 @@ def record_mixed_counts(archive: Archive, command: Admit) -> None:
 
 def list_site_counts(archive: Archive, dataset: Dataset, record: NetworkRecord) -> list[int]:
     """Return the count for a new statistic on the network snapshot, and then those of draws."""
-    missing_count = len(dataset.missing_sites) if record.roster_id == dataset.roster_id else 0
+    is_active = record.roster_id == dataset.roster_id
+    missing_count = len(dataset.missing_sites) if is_active else 0
     counts = [len(record.sites) + missing_count, record.context[1]]
-    counts += archive.list_earlier_site_counts(record.roster_id)
+    counts += archive.list_earlier_site_counts(record.roster_id, is_active)
     return list(dict.fromkeys(counts))
