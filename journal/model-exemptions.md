@@ -8,10 +8,11 @@ The model accepted up to three payers of a shared draw: the ended attempt's, the
 the payer from the order of the log, for each draw that a `Publish` entry charges in a run without a coordinator's rollback:
 
 1. the first decided attempt that was open when the published one was decided, and still is;
-2. otherwise the published one. If the ended attempt's analyst has another open, decided attempt with that statistic, that analyst may pay
-   instead, since a decision names an analyst (seed 1 of `conflicts`). Only then does the model accept two payers.
+2. otherwise the published one. The ended attempt's analyst still pays if it has another open, decided attempt that is the first for any draw of that statistic,
+   since a decision names an analyst (seed 1 of `conflicts`). The model tests only that such an attempt is open and decided, not that it is a first
+   one, so it then accepts either payer.
 
-`docs/accounts.md` states that rule. Making the next decided attempt pay instead is not possible after the fact: each commit's signed decision
+`docs/accounts.md` states that rule, with this case. Making the next decided attempt pay instead is not possible after the fact: each commit's signed decision
 is already at the sites, and names only the first attempt. A repair could then derive another payer than the log had. Every such attempt has reserved the
 draw, so no quota is exceeded.
 

@@ -34,7 +34,7 @@ Until c connects, the coordinator, a and b have the same bytes in both. A must e
 (P4). So it publishes the successor without c, and B does too. When c connects, B must return the first document (P2). A power failure after c's
 commit has the same bytes again, so it returns that document as well.
 
-The argument holds for a commit of two rounds, in which no site hears of a publication before a client does. Two other designs avoid the case:
+This is a trade-off against latency, not an impossibility. The argument holds only for a commit of two rounds, in which no site hears of a publication before a client does. Two other designs avoid the case:
 
 | Design | Why it was not chosen |
 |---|---|

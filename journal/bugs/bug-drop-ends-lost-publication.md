@@ -16,6 +16,7 @@ a redirect or an abandoned release becomes a document if every site had committe
 Take two histories in which every site has committed. In the first, the `Publish` is logged, an analyst reads the document, and the disks
 lose that entry. In the second, the power fails just before it. No site has logged a later position, so every disk is equal. After a drop and the
 return, the first must give the document that was read, and the second must not. Only a record outside the coordinator can separate them.
+So a fix is possible, by the first design below. The bug stays as a trade-off against the latency of every first-time release, which was not measured.
 
 | Design, each by reading | Why not |
 |---|---|
