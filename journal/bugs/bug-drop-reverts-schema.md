@@ -34,5 +34,8 @@ later version is possible, and was not built; restrictions, margins, axis orders
 snapshot's version. A strict expected failure shows it.
 
 By reading, a repair leaves a lower version on a network snapshot on which sites prepared a release, but committed none.
-When an earlier roster returns, a pooled request still gets its saved release under the older schema, and an old pin's new
-release gets the newer one.
+
+A restore that loses a site's return and second drop has the same effect: the backup's network snapshot is current again. It
+was not attempted. Unpinned requests could be admitted under the later version, as [old pins](bug-pin-and-vocabulary.md) are
+under an earlier one, but a pin on that id would then inherit their form, and count other codes than before. A strict
+expected failure shows it.

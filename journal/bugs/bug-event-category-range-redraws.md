@@ -17,9 +17,14 @@ follows its operands' digests. With that factored again, it missed none of 6,870
 id, so restricting it would charge that draw again, and `bug-extension-redraws-filter.md` shows why a look-up of either id
 fails after restores. In any lineage, two axes on defined values can also change their order with their digests, and
 the histogram is then drawn again. `cases` axes take their earlier order, but sites accept column axes only sorted, so a
-fix needs a site to transpose its saved draw. Strict expected failures show both.
+fix needs a site to transpose its saved draw. Nor does a restriction fold a test that becomes constant inside `if`, a window or
+a defined boolean. Strict expected failures show all three.
+
+A second tester found that 7 of 12 histograms by one defined comparison were drawn again. The null test of a nullable
+comparison has no bound, so its sign was not factored again. It now follows the comparison that it guards.
 
 **Test.** `tests/query/events/test_restriction.py`, and `tests/coordinator/api/test_repeats_across_schemas.py`.
 
-**Cost.** While the sites' schemas differ, a new request that tests a category of events takes one more worker job. A site
-that still runs 0.7.0 refuses such a restriction, at no cost, in a dataset that 0.8.0 created.
+**Cost.** While the sites' schemas differ, a new request that tests a category of events takes one more worker job. In a dataset
+that 0.8.0 created, a site that still runs 0.7.0 cannot check such a restriction. The coordinator refuses the request at no
+cost, and names the site that must upgrade. An unrestricted id would be a second draw and charge there.

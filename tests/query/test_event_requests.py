@@ -168,7 +168,7 @@ def test_restriction_gives_the_identity_under_the_older_schema():
     fields = MEAN | {"where": "sex <> 'male' AND (flag <> 'low' OR smoker)"}
     definition = define_statistic(fields, newer).definition
     restricted = restrict_definitions(
-        [definition], encode_schema(newer), {0: encode_schema(SCHEMA)}
+        [definition], encode_schema(newer), {0: encode_schema(SCHEMA)}, restricts_events=False
     )
     assert restricted == {0: (get_statistic_id(define_statistic(fields).definition),)}
     assert validate_at_site(definition)

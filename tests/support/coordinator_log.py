@@ -35,7 +35,7 @@ def build_admit_command(*arguments, **options):
     return parse_request(*arguments, **options)[0]
 
 
-def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None):
+def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None, **parser_options):
     """Run the API's parser on `backend.machine`. Return the command and the response's form."""
 
     async def run_job(analyst, size_bytes, job, **options):
@@ -44,7 +44,7 @@ def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None):
         return job()
 
     request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
-    parser = BodyParser(backend, SimpleNamespace(run_job=run_job))
+    parser = BodyParser(backend, SimpleNamespace(run_job=run_job), **parser_options)
     caller = SimpleNamespace(name=analyst, token_hash=None)
     return asyncio.run(parser.build_command(caller, request, key))[0], request.selected_body
 

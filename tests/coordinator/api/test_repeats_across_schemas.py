@@ -5,9 +5,12 @@ import random
 
 import pytest
 
+from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
 from stickystats.query.canonical.form_version import create_lineage
+from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.api.test_request_forms import request_estimate
+from tests.coordinator.recovery.repair.test_returning_rosters import activate_roster
 from tests.coordinator.state.accounting import test_restrictions
 from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
 from tests.simulation import fixtures
@@ -102,6 +105,23 @@ def test_repair_recovers_the_schema_version(coordinator, silent_site, is_repeate
     assert_free_repeat(coordinator, HISTOGRAM, first)
 
 
+@pytest.mark.xfail(strict=True, reason="the backup's network snapshot keeps its schema version")
+def test_repair_keeps_the_schema_after_a_lost_return_and_drop(coordinator):
+    for site in coordinator.sites.values():
+        site.submit(UpdatePolicy(DATASET, max_dropped_sites=1))
+    coordinator.settle_messages()
+    activate_roster(coordinator, 2)
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 3)
+        extend_schema(coordinator, create_schema("abc"))
+        coordinator.approve_offers()
+        coordinator.publish_snapshot("site-c", "abc")
+        first = request_values(coordinator, HISTOGRAM)
+        activate_roster(coordinator, 2)
+    finish_repair(coordinator)
+    assert_free_repeat(coordinator, HISTOGRAM, first)
+
+
 def test_return_to_an_older_snapshot_keeps_the_schema_after_another_rotation(coordinator):
     test_restrictions.publish_values(coordinator, "abc", "site-c")
     coordinator.publish_snapshot("site-a", "newer")
@@ -141,6 +161,18 @@ def test_event_category_range_keeps_its_draw(coordinator):
     first = request_values(coordinator, STAGE_COUNT)
     publish_events(coordinator, "abc", "newer", "site-a")
     assert request_values(coordinator, STAGE_COUNT)["site-b", "events"] == first["site-b", "events"]
+
+
+def test_event_restriction_names_the_site_that_must_upgrade(coordinator):
+    publish_events(coordinator, "ab", "events", *SITE_NAMES)
+    publish_events(coordinator, "abc", "newer", "site-a")
+    coordinator.machine.state.protocol_versions["site-b"] = 7
+    command, _ = parse_request(coordinator, create_body(STAGE_COUNT))
+    with pytest.raises(Refused, match="site-b must upgrade"):
+        coordinator.machine.admission.checks.check_command(command)
+    command, _ = parse_request(coordinator, create_body({"kind": "count", "where": "arm <> 'a'"}))
+    assert command.restricted_ids
+    coordinator.machine.admission.checks.check_command(command)
 
 
 @pytest.mark.parametrize("seed", range(12))

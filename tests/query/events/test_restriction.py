@@ -62,6 +62,28 @@ def test_restriction_has_the_id_under_the_older_schema(fields):
     assert restrict_definition(new, OLD_SCHEMA, NEW_SCHEMA, False) != get_statistic_id(old)
 
 
+@pytest.mark.parametrize("bound", range(12))
+def test_defined_comparison_has_the_id_under_the_older_schema(bound):
+    first_start = f"first(labs l WHERE l.flag >= 'low' AND l.value > {bound}).start"
+    fields, define = {"by": [{"column": "x"}]}, {"x": f"{first_start} < last(labs).start"}
+    old, new = (
+        define_statistic(fields, schema, define=define).definition
+        for schema in (OLD_SCHEMA, NEW_SCHEMA)
+    )
+    assert restrict_definition(new, OLD_SCHEMA, NEW_SCHEMA) == get_statistic_id(old)
+
+
+@pytest.mark.xfail(strict=True, reason="a restriction does not fold a constant condition")
+def test_conditional_with_a_constant_test_has_the_id_under_the_older_schema():
+    fields = {"by": [{"column": "x", "edges": [0, 1, 5]}]}
+    define = {"x": "if(first(labs).flag > 'low', count(labs), 2)"}
+    old, new = (
+        define_statistic(fields, schema, define=define).definition
+        for schema in (OLD_SCHEMA, NEW_SCHEMA)
+    )
+    assert restrict_definition(new, OLD_SCHEMA, NEW_SCHEMA) == get_statistic_id(old)
+
+
 @pytest.mark.xfail(strict=True, reason="axes on defined values are sorted by their digests")
 def test_two_defined_axes_keep_their_order():
     fields = {"by": [{"column": name, "edges": [0, 1]} for name in ("n", "other")]}

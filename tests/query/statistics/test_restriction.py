@@ -33,7 +33,7 @@ def create_definition(schema, **fields):
 
 @pytest.mark.parametrize("template", TEMPLATES)
 def test_restriction_is_the_form_under_the_older_schema(template):
-    restrictor = Restrictor(OLD_SCHEMA)
+    restrictor = Restrictor(OLD_SCHEMA, restricts_events=False)
     for conditions in permutations(CONDITIONS, 3):
         where = template.format(*conditions)
         for fields in (
@@ -48,18 +48,22 @@ def test_restriction_is_the_form_under_the_older_schema(template):
 def test_negation_of_the_largest_category_is_restricted():
     old_schema, new_schema = (create_schema(map(str, range(count))) for count in (19_999, 20_000))
     old, new = (create_definition(item, where="sex <> '7'") for item in (old_schema, new_schema))
-    assert Restrictor(old_schema).get_restricted_id(new) == get_statistic_id(old)
+    assert Restrictor(old_schema, restricts_events=False).get_restricted_id(
+        new
+    ) == get_statistic_id(old)
 
 
 def test_unchanged_definitions_have_no_restriction():
     definitions = [create_definition(NEW_SCHEMA, where=text) for text in ("sex = 'm'", "smoker")]
     schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})
-    assert restrict_definitions(definitions, *schemas) == {}
+    assert restrict_definitions(definitions, *schemas, restricts_events=False) == {}
 
 
 def assert_same_draw(**fields):
     old, new = (create_definition(item, **fields) for item in (OLD_SCHEMA, NEW_SCHEMA))
-    assert Restrictor(OLD_SCHEMA).get_restricted_id(new) == get_statistic_id(old)
+    assert Restrictor(OLD_SCHEMA, restricts_events=False).get_restricted_id(
+        new
+    ) == get_statistic_id(old)
 
 
 def create_histogram_fields(case_count):
@@ -74,7 +78,9 @@ def test_histogram_with_the_most_cases_is_restricted():
 def test_each_older_schema_has_its_own_step_limit():
     definitions = [create_definition(NEW_SCHEMA, where="sex <> 'm'")]
     older_schemas = {bytes([index]): encode_schema(OLD_SCHEMA) for index in range(200)}
-    result = restrict_definitions(definitions, encode_schema(NEW_SCHEMA), older_schemas, 100)
+    result = restrict_definitions(
+        definitions, encode_schema(NEW_SCHEMA), older_schemas, 100, restricts_events=False
+    )
     assert result.keys() == older_schemas.keys()
 
 
@@ -83,12 +89,12 @@ def test_statistics_share_the_restriction_of_their_cohort():
     cohort = "NOT ({0} AND {1}) AND ({2} OR {3} AND {0})".format(
         *(f"has_code(diagnoses, {', '.join(codes[it : it + 40])})" for it in (0, 15, 30, 45))
     )
-    restrictor, step_counts = Restrictor(OLD_SCHEMA), []
+    restrictor, step_counts = Restrictor(OLD_SCHEMA, restricts_events=False), []
     for age in range(2):
         where = f"{cohort} AND sex <> 'm' AND age > {age}"
         old, new = (create_definition(it, where=where) for it in (OLD_SCHEMA, NEW_SCHEMA))
         assert restrictor.get_restricted_id(new) == get_statistic_id(old)
-        step_counts.append(restrictor.step_count - sum(step_counts))
+        step_counts.append(restrictor._simplifier.step_count - sum(step_counts))
     assert step_counts[1] < 0.6 * step_counts[0]
 
 
@@ -96,7 +102,7 @@ def test_step_limit_refuses_the_request_and_changes_no_id():
     definitions = [create_definition(NEW_SCHEMA, **create_histogram_fields(16))]
     schemas = (encode_schema(NEW_SCHEMA), {b"old": encode_schema(OLD_SCHEMA)})
     with pytest.raises(TooLarge, match="older schemas takes more than 5,000 steps"):
-        restrict_definitions(definitions, *schemas, 5000)
+        restrict_definitions(definitions, *schemas, 5000, restricts_events=False)
 
 
 def test_filter_that_is_expanded_under_one_schema_only_is_another_statistic():
@@ -120,7 +126,9 @@ def test_filter_that_is_expanded_under_one_schema_only_is_another_statistic():
         AND has_code(c, 'A36') AND (x0 < 64 OR has_code(c, 'A24'))
     """
     old, new = (create_definition(item, where=where) for item in (old_schema, new_schema))
-    assert Restrictor(old_schema).get_restricted_id(new) != get_statistic_id(old)
+    assert Restrictor(old_schema, restricts_events=False).get_restricted_id(
+        new
+    ) != get_statistic_id(old)
 
 
 def test_costly_filter_is_restricted():

@@ -33,7 +33,11 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_body,
     canonicalize_bounded,
 )
-from stickystats.coordinator.state.accounting.restrictions import list_older_schemas
+from stickystats.coordinator.state.accounting.restrictions import (
+    EVENT_RESTRICTION_PROTOCOL_VERSION,
+    list_digests_of_outdated_sites,
+    list_older_schemas,
+)
 from stickystats.coordinator.state.archive import (
     MAX_BYTES_WITHOUT_SOURCE,
     Saved,
@@ -43,6 +47,7 @@ from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.model import Refused, get_source_digest
 from stickystats.coordinator.state.registry.returning_rosters import (
     find_active_equivalent,
+    get_request_version,
     list_equivalent_networks,
 )
 from stickystats.coordinator.state.registry.site_counts import list_site_counts
@@ -52,6 +57,7 @@ from stickystats.query.events.vocabulary import VocabularySource, get_unavailabl
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling, decode_request
 from stickystats.query.schema.code_declarations import get_request_schema
+from stickystats.query.schema.model import decode_cached_schema, encode_schema
 from stickystats.query.statistics.codec import has_events
 from stickystats.query.statistics.pooled import PooledMechanism
 from stickystats.query.statistics.restriction import has_category_test
@@ -82,18 +88,6 @@ def read_target(body: bytes) -> tuple[str, bytes | None]:
             f"got {quote_input(target.snapshot)}",
         )
     return target.dataset, pinned_id
-
-
-def _has_older_meaning(parsed: ParsedBody, own: ParsedBody) -> bool:
-    """An equivalent network snapshot can have an older schema, with other cells or codes.
-
-    A pooled definition always differs, since it names its network snapshot.
-    """
-    return (
-        parsed.schema_version < own.schema_version
-        and parsed.canonical.definitions != own.canonical.definitions
-        and not parsed.is_pooled
-    )
 
 
 class BodyParser:
@@ -131,7 +125,9 @@ class BodyParser:
         for index, network_id in enumerate(searched_ids):
             with suppress(InvalidRequest):
                 command, parsed = await build_with_pin(network_id if index else pinned_id)
-                if _has_older_meaning(parsed, own := own or parsed):
+                if await self._has_older_meaning(
+                    caller, request.body, parsed, own := own or parsed
+                ):
                     continue
                 release_id, machine = parsed.get_release_id(network_id), self._backend.machine
                 if self._is_repeat(command, release_id, pinned_id):
@@ -150,6 +146,29 @@ class BodyParser:
             if not find_active_equivalent(machine.archive, dataset, pinned_id, parsed.is_pooled):
                 return await build_with_pin(pinned_id)  # Admission refuses it.
         return command, parsed
+
+    async def _has_older_meaning(
+        self, caller: Caller, body: bytes, parsed: ParsedBody, own: ParsedBody
+    ) -> bool:
+        """An equivalent network snapshot can have an older schema, with other cells or codes.
+
+        A pooled statistic has no restriction, so a filter's other form must not make it a new one.
+        """
+        if parsed.schema_version >= own.schema_version:
+            return False
+        if not parsed.is_pooled:
+            return parsed.canonical.definitions != own.canonical.definitions
+        if parsed.canonical.value_count != own.canonical.value_count:
+            return True
+        schemas = self._backend.machine.state.datasets[parsed.dataset].schemas
+        old, new = (decode_cached_schema(schemas[it.schema_version - 1]) for it in (parsed, own))
+        if old.vocabulary == new.vocabulary:
+            return False
+        first, second = [
+            await self._canonicalize_body(caller, body, encode_schema(schema), parsed.pooling)
+            for schema in (old, replace(old, vocabulary=new.vocabulary))
+        ]
+        return first.definitions != second.definitions
 
     def _is_repeat(self, command: Admit, release_id: bytes, pinned_id: bytes | None) -> bool:
         """A redirect leads to fewer sites, so only a pin from before that drop follows it."""
@@ -206,7 +225,9 @@ class BodyParser:
                 raise InvalidRequest(result.spelling_error) from None
             raise
         record = machine.archive.get_network(network_id).record
-        version = record.schema_version if record.dataset == name else len(schemas)
+        version = len(schemas)
+        if record.dataset == name:
+            version = get_request_version(machine.archive, network_id, pinned_id)
         # Before any await, since `dataset` can get another roster than that of `record`.
         site_counts, cached = list_site_counts(machine.archive, dataset, record), parsed
         if selected_id != pinned_id and (own_id := pinned_id or dataset.network_snapshot_id):
@@ -238,7 +259,8 @@ class BodyParser:
 
         inherited = None
         if record.dataset == name:
-            inherited = await self._find_inherited_form(caller, request, pinned_id, network_id)
+            arguments = (caller, request, pinned_id, network_id, version)
+            inherited = await self._find_inherited_form(*arguments)
         if (parsed := inherited) is None:
             parsed = request.parsed_body = await self._select_mechanism(network_id, parse_body)
             if record.dataset == name:
@@ -342,18 +364,35 @@ class BodyParser:
         size_bytes = sum(map(len, definitions))
         bounded_job = partial(job, MAX_BOUNDED_STEPS // len(older_schemas))
         ids = await self._queues.run_job(caller.name, size_bytes, job, bounded_job=bounded_job)
-        return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
+        command = replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
+        if digests := list_digests_of_outdated_sites(machine.state, machine.registry, network):
+            job = partial(job, restricts_events=False)
+            legacy_ids = await self._queues.run_job(caller.name, size_bytes, job)
+            if any(ids.get(digest) != legacy_ids.get(digest) for digest in digests):
+                version = max(command.protocol_version, EVENT_RESTRICTION_PROTOCOL_VERSION)
+                return replace(command, protocol_version=version)
+        return command
 
     async def _find_inherited_form(
-        self, caller: Caller, request: ApiRequest, pinned_id: bytes | None, network_id: bytes
+        self,
+        caller: Caller,
+        request: ApiRequest,
+        pinned_id: bytes | None,
+        network_id: bytes,
+        own_version: int,
     ) -> ParsedBody | None:
-        """A repeat of a release that was pending during a drop gets that release's definitions."""
+        """A repeat of a release that was pending during a drop gets that release's definitions.
+
+        They can be from a later schema version than `own_version`, the request's, but not an older.
+        """
         archive = self._backend.machine.archive
         record, cached = archive.get_network(network_id).record, request.parsed_body
         name, has_fixed_costs = record.dataset, cached and not cached.canonical.has_margin
         dataset = self._backend.machine.state.datasets[name]
         contexts, own_id = archive.list_inherited_contexts(network_id), b""
-        if has_fixed_costs and all(version == record.schema_version for version, _ in contexts):
+        if own_version < record.schema_version:  # The pin is older than each later version.
+            contexts = [item for item in contexts if item[0] <= own_version]
+        if has_fixed_costs and all(version <= own_version for version, _ in contexts):
             return None
         # The network snapshot's own context marks a recovered release, and so is listed with one.
         for version, site_count in sorted(contexts, key=lambda item: item != record.context):
@@ -363,6 +402,12 @@ class BodyParser:
                 result = await self._canonicalize_body(caller, request.body, schema, pooling)
             except InvalidRequest:
                 continue
+            if version < own_version:
+                with suppress(InvalidRequest):
+                    own_schema = dataset.schemas[own_version - 1]
+                    own = await self._canonicalize_body(caller, request.body, own_schema, pooling)
+                    if own.definitions != result.definitions:
+                        continue
             parsed = ParsedBody(name, pinned_id, version, schema, pooling, result)
             forms = await self._axis_orders.list_forms(caller.name, parsed)
             checks = self._backend.machine.admission.checks

@@ -15,7 +15,7 @@ class RequestForm(msgspec.Struct, forbid_unknown_fields=True):
 
     source: bytes = b""  # As in `Admit`.
     has_margin: bool = False  # In the body of any requester.
-    inherited_schema_version: int = 0  # Of `definitions`, if it kept them in a supersession.
+    inherited_schema_version: int = 0  # Of `definitions`, after a supersession or with an old pin.
 
 
 class QuotaReservation(msgspec.Struct, forbid_unknown_fields=True):

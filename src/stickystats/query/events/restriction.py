@@ -4,6 +4,8 @@ A condition that lists a value which the schema lacks is simplified again withou
 above it only get new operands.
 """
 
+from collections.abc import Container
+
 from stickystats.query.canonical import predicate as predicates
 from stickystats.query.canonical.comparisons import Condition
 from stickystats.query.canonical.predicate import Predicate
@@ -118,6 +120,8 @@ class FormRestrictor:
     def _restrict_node(self, node: Node) -> Node:
         if node not in self._results:
             operation, operands = node.operation, tuple(map(self._restrict_node, node.operands))
+            if isinstance(operation, ops.If) and len(operands) == 2:
+                operands = (self._restrict_guard(operands[0], node.operands[1]), operands[1])
             result = self._graph.add_node(operation, *operands)
             if isinstance(operation, ops.Filter) and operands[1].operation == _TRUE:
                 result = operands[0]
@@ -129,7 +133,25 @@ class FormRestrictor:
             self._results[node] = result
         return self._results[node]
 
-    def _convert_condition(self, node: Node) -> Predicate:
+    def _restrict_guard(self, guard: Node, unrestricted_value: Node) -> Node:
+        """In a nullable comparison, `guard` tests for null the combination that the value compares.
+
+        So its sign must follow that comparison's; see `PredicateConverter.build_boolean`.
+        """
+        subjects = self._list_compared_subjects(unrestricted_value)
+        if not (changed_subjects := set(map(self._restrict_node, subjects)).difference(subjects)):
+            return guard
+        predicate = self._convert_condition(guard, changed_subjects)
+        return self._converter.convert_predicate(self.simplifier.simplify_predicate(predicate))
+
+    def _list_compared_subjects(self, node: Node) -> list[Node]:
+        self.simplifier.add_steps(1)
+        if isinstance(node.operation, ops.And | ops.Or):
+            return [it for term in node.operands for it in self._list_compared_subjects(term)]
+        is_comparison = isinstance(node.operation, ops.InRanges) and _has_bound(node.operation)
+        return [node.operands[0]] if is_comparison else []
+
+    def _convert_condition(self, node: Node, compared_subjects: Container[Node] = ()) -> Predicate:
         """The inverse of `PredicateConverter.convert_predicate`. It omits unknown values."""
         self.simplifier.add_steps(1)
         declare_column = self._converter.declare_column
@@ -138,7 +160,8 @@ class FormRestrictor:
                 return predicates.Constant(bool(value))
             case ops.And() | ops.Or():
                 compound_type = predicates.And if isinstance(operation, ops.And) else predicates.Or
-                return compound_type(tuple(map(self._convert_condition, node.operands)))
+                terms = [self._convert_condition(it, compared_subjects) for it in node.operands]
+                return compound_type(tuple(terms))
             case ops.InValues(values, is_negated, includes_null):
                 column = declare_column(node.operands[0])
                 leaf = self.simplifier.index_categories(
@@ -148,7 +171,8 @@ class FormRestrictor:
                 return complement_values(column, leaf, leaf.includes_null) if is_negated else leaf
             case ops.InRanges(_, includes_null):
                 subject, ranges = node.operands[0], operation.list_closed_ranges()
-                if isinstance(subject.operation, ops.Linear) and _has_bound(operation):
+                is_compared = _has_bound(operation) or subject in compared_subjects
+                if isinstance(subject.operation, ops.Linear) and is_compared:
                     # The sign of a compared combination follows its operands' digests.
                     combination = expand_node(subject)
                     factor, negation = factor_combination(self._graph, combination)

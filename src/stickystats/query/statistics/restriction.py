@@ -47,7 +47,8 @@ class Restrictor:
         self,
         schema: Schema,
         max_step_count: int = MAX_RESTRICTION_STEPS,
-        restricts_events: bool = False,
+        *,
+        restricts_events: bool,
     ) -> None:
         self._forms = FormRestrictor(schema, max_step_count) if restricts_events else None
         self._schema = create_derived_schema(schema)
@@ -56,10 +57,6 @@ class Restrictor:
         self._normalizer = Normalizer(self._simplifier, CURRENT_FORM_VERSION)
         self._results: dict[tuple[Predicate, str | None], Predicate] = {}
         self._reduced_nodes: dict[Predicate, Predicate] = {}
-
-    @property
-    def step_count(self) -> int:
-        return self._simplifier.step_count
 
     def get_restricted_id(self, definition: bytes) -> bytes:
         """Return the id of a statistic with the same cost, cells and values under `schema`.
@@ -137,7 +134,8 @@ def restrict_definitions(
     schema: bytes,
     older_schemas: dict[bytes, bytes],
     max_step_count: int = MAX_RESTRICTION_STEPS,
-    restricts_events: bool = False,
+    *,
+    restricts_events: bool,
 ) -> dict[bytes, tuple[bytes, ...]]:
     """Return one restricted id per definition, for each of `older_schemas` that changes any.
 
@@ -150,7 +148,7 @@ def restrict_definitions(
     ]
     for key, older_schema in older_schemas.items():
         restrictor = Restrictor(
-            decode_cached_schema(older_schema), max_step_count, restricts_events
+            decode_cached_schema(older_schema), max_step_count, restricts_events=restricts_events
         )
         extended_names = get_extended_categories(older_schema, schema)
         try:

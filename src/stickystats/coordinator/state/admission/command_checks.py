@@ -20,6 +20,10 @@ from stickystats.coordinator.state.model import (
     Refused,
 )
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.registry.returning_rosters import (
+    get_request_version,
+    list_equivalent_networks,
+)
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.versions import BASE_PROTOCOL_VERSION
@@ -95,10 +99,24 @@ class CommandChecks:
         if any(count < len(record.sites) for count in command.margin_site_counts):
             return True
         context = (command.schema_version, command.site_count or record.context[1])
-        if context == record.context:
+        if context == record.context or (
+            context[1] == record.context[1] and self.has_older_pin(command, network_snapshot_id)
+        ):
             return self._has_stale_mechanism(command, network_snapshot_id)
         statistic_ids = list(map(get_statistic_id, command.definitions))
         return not self.is_inherited(get_release_id(network_snapshot_id, statistic_ids), context)
+
+    def has_older_pin(self, command: Admit, network_id: bytes) -> bool:
+        """Return whether `command` has the older schema version of an equivalent of its pin."""
+        archive = self._archive
+        return (
+            command.network_snapshot_id is not None
+            and command.schema_version < archive.get_network(network_id).record.schema_version
+            and any(
+                get_request_version(archive, network_id, pinned_id) == command.schema_version
+                for pinned_id in list_equivalent_networks(archive, network_id)
+            )
+        )
 
     def is_inherited(self, release_id: bytes, context: tuple[int, int]) -> bool:
         """Return whether the release has kept the definitions that it got in `context`."""

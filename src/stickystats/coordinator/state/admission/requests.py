@@ -253,7 +253,14 @@ class Admission:
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
+        if has_older_pin := self.checks.has_older_pin(command, network_id):
+            request.form.inherited_schema_version = command.schema_version
         self._reserve_new_request(request)
+        if has_older_pin:
+            site_count = self._archive.get_network(network_id).record.context[1]
+            contexts = [(command.schema_version, site_count)]
+            for identifier in (network_id, request.release_id):
+                self._archive.add_inherited_contexts(identifier, contexts)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
 

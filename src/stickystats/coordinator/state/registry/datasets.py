@@ -264,9 +264,9 @@ class Registry:
         if self._state.rules_version >= 3 and dataset.network_snapshot_id is not None:
             version = self._archive.get_network(dataset.network_snapshot_id).record.schema_version
             dataset.min_schema_version = max(dataset.min_schema_version, version)
-        dataset.network_snapshot_id = self.create_network(
-            name, dataset.roster_id, {}, dataset.min_schema_version
-        )
+        sites = self._archive.get_roster(dataset.roster_id).site_names
+        version = schemas.get_kept_version(dataset, (self.get_view(site, name) for site in sites))
+        dataset.network_snapshot_id = self.create_network(name, dataset.roster_id, {}, version)
         return is_activated
 
     def list_missing_sites(self, network_snapshot_id: bytes) -> list[str]:

@@ -30,6 +30,16 @@ def list_equivalent_networks(archive: Archive, network_id: bytes) -> list[bytes]
     return list(filter(archive.find_network, network_ids))
 
 
+def get_request_version(archive: Archive, network_id: bytes, pinned_id: bytes | None) -> int:
+    """Return the schema version of a request on `network_id`. An equivalent pin keeps its own."""
+    version = archive.get_network(network_id).record.schema_version
+    if pinned_id not in (None, network_id) and pinned_id in list_equivalent_networks(
+        archive, network_id
+    ):
+        return min(version, archive.get_network(pinned_id).record.schema_version)
+    return version
+
+
 def find_active_equivalent(
     archive: Archive, dataset: Dataset, network_id: bytes, is_pooled: bool = False
 ) -> tuple[bytes, NetworkRecord] | None:

@@ -9,7 +9,7 @@ is withdrawn if no steward had approved it when a recovered version replaced it.
 """
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from hashlib import sha256
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from stickystats.protocol.schema_transfer import (
 from stickystats.query.schema.model import (
     InvalidSchema,
     Schema,
+    decode_cached_schema,
     decode_schema,
     encode_schema,
     has_sort_ranks,
@@ -66,6 +67,33 @@ def find_snapshot_version(dataset: Dataset, view: DatasetView, snapshot: str) ->
     ):
         return number
     return get_schema_versions(dataset).get(digest)
+
+
+def get_kept_version(dataset: Dataset, views: Iterable[DatasetView | None]) -> int:
+    """Return the last version up to `min_schema_version` whose vocabulary all `views` approve.
+
+    A site refuses the code sets that another vocabulary expands differently.
+    """
+    if dataset.min_schema_version == 1:
+        return 1
+    approvals = {list_approved_digests(dataset, view) for view in views if view}
+    for version in range(dataset.min_schema_version, 1, -1):
+        if version not in dataset.withdrawn_schema_versions and all(
+            _has_vocabulary(dataset, digests, dataset.schemas[version - 1]) for digests in approvals
+        ):
+            return version
+    return 1
+
+
+def _has_vocabulary(dataset: Dataset, digests: Sequence[bytes], schema: bytes) -> bool:
+    """Return whether one of the schemas with `digests` pins the vocabulary of `schema`, if any."""
+    if get_schema_digest(schema) in digests:
+        return True
+    vocabulary = decode_cached_schema(schema).vocabulary
+    approved = filter(None, (find_schema_content(dataset, item) for item in reversed(digests)))
+    return not vocabulary or any(
+        decode_cached_schema(it).vocabulary == vocabulary for it in approved
+    )
 
 
 def find_schema_content(dataset: Dataset, digest: bytes) -> bytes | None:

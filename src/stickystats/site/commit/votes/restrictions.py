@@ -20,7 +20,9 @@ def check_restricted_ids(
         size_bytes = sum(len(definition) for definition, _ in pairs)
         check_limit("the definitions' size in bytes", size_bytes, MAX_INLINE_DEFINITION_BYTES)
     max_step_count = MAX_INLINE_STEPS if is_inline else MAX_RESTRICTION_STEPS
-    restrictor = Restrictor(decode_cached_schema(schema), max_step_count, restricts_events)
+    restrictor = Restrictor(
+        decode_cached_schema(schema), max_step_count, restricts_events=restricts_events
+    )
     try:
         if all(restrictor.get_restricted_id(item) == expected_id for item, expected_id in pairs):
             return None

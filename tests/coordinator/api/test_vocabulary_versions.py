@@ -1,0 +1,116 @@
+"""The schema version that defines a request after drops and returns."""
+
+import pytest
+from msgspec.structs import replace
+
+from stickystats.coordinator.state.commands import ExtendSchema
+from stickystats.query.schema.model import decode_schema, encode_schema
+from tests.coordinator.api.test_request_forms import EVENT_TABLE
+from tests.simulation.fixtures import DATASET
+from tests.support.coordinator_log import SITES, CoordinatorLog, create_schema, parse_request
+from tests.support.events.fixtures import VOCABULARY, MemoryVocabulary
+
+VOCABULARIES = {
+    digit * 64: MemoryVocabulary("omop", VOCABULARY.domains, {"10": codes}, {})
+    for digit, codes in (("2", ["11"]), ("3", ["11", "12"]))
+}
+DESCENDANT_COUNT = {"kind": "count", "where": "exists(visits[s])", "rho": "1"}
+TOTAL_COUNT = {"kind": "count", "rho": "1"}
+REMAINING_SITES, DROPPED_SITE = SITES[:-1], SITES[-1]
+
+
+def publish_version(log, version, sites, approving_sites=SITES):
+    """Version 3 has another vocabulary, and another value of `sex`."""
+    values = ("female", "male", "other")[:version]
+    schema = decode_schema(create_schema(values, EVENT_TABLE))
+    command = ExtendSchema(encode_schema(replace(schema, vocabulary=str(version) * 64)))
+    assert log.submit_command(command).refusal is None
+    for site in approving_sites:
+        log.update_view(site, schema_count=version)
+    for site in sites:
+        log.rotate_snapshot(site, f"s{version}", schema_version=version)
+
+
+@pytest.fixture
+def log():
+    log = CoordinatorLog()
+    publish_version(log, 2, SITES)
+    return log
+
+
+def change_roster(log, sites):
+    log.change_roster(sites)
+    log.finish_roster_change()
+    for site in sites:
+        log.update_policy(site, pooled_roster_id=log.dataset.roster_id)
+
+
+def admit_request(log, *statistics, key=None, **fields):
+    """Return the command and its release id."""
+    body = {"dataset": DATASET, "code_sets": {"s": {"descendants": ["10"]}}, **fields}
+    body["statistics"] = statistics
+    command, _ = parse_request(log, body, key=key, get_vocabulary=VOCABULARIES.get)
+    result = log.submit_command(command)
+    assert result.refusal is None
+    return command, result.release_id
+
+
+def return_with_new_version(log):
+    change_roster(log, SITES)
+    publish_version(log, 3, [DROPPED_SITE])
+    change_roster(log, REMAINING_SITES)
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_old_pin_keeps_its_vocabulary_on_a_returning_roster(log, key):
+    change_roster(log, REMAINING_SITES)
+    pin = log.dataset.network_snapshot_id.hex()
+    first, release_id = admit_request(log, DESCENDANT_COUNT, TOTAL_COUNT)
+    log.publish_release(release_id)
+    return_with_new_version(log)
+    pinned, release_id = admit_request(log, DESCENDANT_COUNT, snapshot=pin, key=key)
+    assert pinned.definitions == first.definitions[:1]
+    assert log.requests[release_id].form.inherited_schema_version == 2
+    log.publish_release(release_id)
+    assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == 3
+    assert admit_request(log, DESCENDANT_COUNT, snapshot=pin, key=key)[1] == release_id
+
+
+@pytest.mark.parametrize("precision", [{"rho": "1"}, {"margin": "5"}])
+def test_superseded_pin_does_not_answer_an_unpinned_request(log, precision):
+    statistic = {"kind": "count", "where": DESCENDANT_COUNT["where"]} | precision
+    pin = log.dataset.network_snapshot_id.hex()
+    publish_version(log, 3, [DROPPED_SITE])
+    first, release_id = admit_request(log, statistic)
+    log.publish_release(release_id)
+    log.decide_release(admit_request(log, statistic, snapshot=pin)[1])
+    change_roster(log, REMAINING_SITES)
+    [successor_id] = log.requests
+    assert admit_request(log, statistic, snapshot=pin)[1] == successor_id
+    assert admit_request(log, statistic)[0].definitions == first.definitions
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_repeat"),
+    [
+        ({"where": "exists(visits[s])"}, False),
+        ({"kind": "histogram", "by": [{"column": "sex"}]}, False),
+        ({"where": "exists(visits)"}, True),
+        ({"where": "sex <> 'male'"}, True),
+    ],
+)
+def test_pooled_release_of_a_returning_roster_needs_the_same_codes_and_cells(
+    log, fields, is_repeat
+):
+    change_roster(log, REMAINING_SITES)
+    log.publish_release(first_id := admit_request(log, TOTAL_COUNT | fields, output="pooled")[1])
+    return_with_new_version(log)
+    assert (admit_request(log, TOTAL_COUNT | fields, output="pooled")[1] == first_id) == is_repeat
+
+
+@pytest.mark.parametrize("approval_count", range(1, len(SITES) + 1))
+def test_drop_keeps_only_a_vocabulary_that_every_member_has_approved(log, approval_count):
+    publish_version(log, 3, [DROPPED_SITE], SITES[-approval_count:])
+    change_roster(log, REMAINING_SITES)
+    expected_version = 3 if approval_count == len(SITES) else 2
+    assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == expected_version
