@@ -6,7 +6,7 @@
 
 | | Cause | Fix |
 |---|---|---|
-| 1 | Analysts took turns, but a scan is never preempted, so one analyst could hold every thread. | An analyst gets a quarter of the first lane, an eighth of the second and one thread of the third. |
+| 1 | Analysts took turns, but a scan is never preempted, so one analyst could hold every thread. | An analyst got a quarter of the first lane, an eighth of the second and one thread of the third. That was [too strict](bug-analyst-limit-leaves-threads-idle.md). |
 | 2 | One active request with over 1 MiB of definitions closed the coordinator's window for events while it ran. | The bytes of the analyst with the most do not count against the others. |
 | 3 | A cancelled job kept waiting for its analyst's slot for large plans, and counted towards the site's shared limit on calls. | It leaves that queue. |
 | 4 | A load that waited for a table's reader held the lock of all loads, and stopped the table's new readers. | After 2 s it releases both and waits. The timeout doubles with each try, so that overlapping readers cannot starve it. |
@@ -41,9 +41,9 @@ releases also finished before the fix, in 4 to 13 s, so these runs did not repro
 | A load exceeds the memory limit | The pinned tables can be a whole store. |
 
 **What remains.** A release that needs the memory of a table in use waits for its reader, which an expected failure shows. Four
-analysts together fill the third lane, and two with over 1 MiB each close the window. One analyst can use three threads on 2 cores.
+analysts together fill the third lane, and two with over 1 MiB each close the window.
 
 **Tests.** `tests/site/test_event_fairness.py`, `tests/site/test_aborted_event_jobs.py`, `tests/store/test_table_cache.py`,
 `tests/coordinator/commit/scheduling/test_scheduler.py`
 
-**Cost.** An analyst who is alone gets a quarter of the earlier threads, and so as little as a quarter of the throughput on events.
+**Cost.** With the first limits, an analyst who was alone got as little as a quarter of the throughput on events.

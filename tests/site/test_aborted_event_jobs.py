@@ -23,7 +23,7 @@ TIMEOUT_S = 30
 
 def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
     dataset = SimpleNamespace(attempts={}, floor=1, snapshots={})
-    dataset.is_closed = lambda number: number < dataset.floor
+    dataset.has_vote = lambda number: number in dataset.attempts or number < dataset.floor
     machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     is_delay_over, started_attempts, results = threading.Event(), [], {}
@@ -71,7 +71,8 @@ def test_waiting_jobs_of_ended_attempts_are_dropped(monkeypatch):
     "changes", [{"attempts": {1: "aborted"}}, {"snapshots": {"s1": Mock(is_retired=True)}}]
 )
 def test_running_job_stops_at_an_abort_or_a_retirement(changes, monkeypatch, tmp_path, caplog):
-    dataset = SimpleNamespace(attempts={}, snapshots={}, is_closed=lambda _: False)
+    dataset = SimpleNamespace(attempts={}, snapshots={})
+    dataset.has_vote = lambda number: number in dataset.attempts
     machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     store, has_started = PatientStore(SCHEMA, PATIENTS, tmp_path).store, threading.Event()

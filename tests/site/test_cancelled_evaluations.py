@@ -1,12 +1,16 @@
 """An attempt that is aborted while the site evaluates it is in the audit trail."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.commit.scheduling import scheduler
 from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.protocol import messages
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.description import describe_statistic
+from stickystats.site.commit import limits
 from stickystats.steward.audit_report import describe_record, merge_events
 from tests.simulation.attempt_calls import Abort, join_calls
 from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator, HonestSite, create_prepare
@@ -60,6 +64,38 @@ def test_cancellation_leaves_a_record_after_the_evaluating_leader_fails(has_new_
         assert (record["release"], record["snapshot"]) == (release_id.hex(), "s0")
         assert record["statistics"] == [describe_statistic(decode_statistic(DEFINITION))]
         assert member.get_account() == ("0", "0")
+
+
+@pytest.mark.parametrize("has_new_coordinator", [False, True])
+def test_large_aborts_start_one_at_a_time_and_all_finish(has_new_coordinator, monkeypatch):
+    monkeypatch.setattr(scheduler, "MAX_LIGHT_DEFINITION_BYTES", 0)
+    monkeypatch.setattr(scheduler, "MAX_ACTIVE_HEAVY_DEFINITION_BYTES", 1)
+    coordinator = HonestCoordinator()
+    coordinator.sites["site-a"].application._responder._start_job = lambda _: None
+    release_ids = [coordinator.admit_request(query).release_id for query in PROBE_QUERIES[:2]]
+    coordinator.exchange_messages(2000)
+    for release_id in release_ids:
+        assert coordinator.submit(CancelRelease(ADMINISTRATOR, release_id)).refusal is None
+    if has_new_coordinator:
+        coordinator.restart()
+    with monkeypatch.context() as patch:
+        patch.setattr(coordinator.sites["site-b"].application._responder, "_start_call", Mock())
+        coordinator.exchange_messages(2000)
+    assert len(coordinator.application.driver.queue.active) == 1
+    for _ in range(3):
+        coordinator.exchange_messages(2000)
+    assert not coordinator.application.machine.state.requests
+    assert len(list_request_records(coordinator.sites["site-a"])) == 2
+
+
+def test_site_bounds_the_bytes_of_aborts_separately_from_prepares():
+    dataset = HonestSite("site-a").dataset
+    prepare = join_calls(create_prepare(1, [bytes(2**22)]))
+    abort = messages.Abort(DATASET, (1,), requests=prepare.requests)
+    prepare_load, abort_load = (limits.measure_call(dataset, call) for call in (prepare, abort))
+    call_count = limits.MAX_BYTES_IN_PROGRESS // prepare_load.size_bytes
+    assert limits.is_overloaded(dataset, abort, abort_load, [abort_load] * call_count)
+    assert not limits.is_overloaded(dataset, abort, abort_load, [prepare_load] * call_count)
 
 
 def test_request_that_was_never_sent_leaves_no_record():

@@ -22,7 +22,8 @@ JOB_COUNT = 2 * workers.EVENT_SLOT_COUNT
 @asynccontextmanager
 async def run_blocked_workers(monkeypatch, plan):
     """Every job has `plan`. Those of "ana" run until the block ends."""
-    dataset = SimpleNamespace(attempts={}, snapshots={}, is_closed=lambda _: False)
+    dataset = SimpleNamespace(attempts={}, snapshots={})
+    dataset.has_vote = lambda number: number in dataset.attempts
     machine = SimpleNamespace(state=SimpleNamespace(datasets={"study": dataset}))
     replica = SimpleNamespace(machine=machine, is_job_needed=lambda job: True)
     site, is_finished = SimpleNamespace(dataset=dataset, started=[], results={}), threading.Event()
@@ -65,6 +66,35 @@ def test_one_analyst_does_not_fill_a_lane(lane_index, patient_time_s, monkeypatc
             assert site.results == {JOB_COUNT + 1: [b"values"]}
             assert site.started.count("ana") <= workers.ANALYST_EVENT_SLOT_COUNTS[lane_index]
 
+    uvloop.run(run_jobs())
+
+
+@pytest.mark.parametrize("patient_time_s", [0.001, 0.02])
+def test_one_analyst_uses_all_but_one_slot_for_ordinary_releases(patient_time_s, monkeypatch):
+    async def run_jobs():
+        plan, expected_count = (
+            EventPlan([], [], [], patient_time_s, 0),
+            workers.EVENT_SLOT_COUNT - 1,
+        )
+        async with run_blocked_workers(monkeypatch, plan) as site:
+            await asyncio.to_thread(wait_until, lambda: len(site.started) == expected_count)
+            site.start_job(JOB_COUNT + 1, "ben")
+
+    uvloop.run(run_jobs())
+
+
+def test_stopping_scans_delay_no_release_until_one_slot_is_left(monkeypatch):
+    async def run_jobs():
+        async with run_blocked_workers(monkeypatch, EventPlan([], [], [], 5, 0)) as site:
+            for number in range(1, workers.EVENT_SLOT_COUNT):
+                await asyncio.to_thread(wait_until, lambda n=number: len(site.started) == n)
+                site.dataset.attempts[number] = "aborted"
+            site.start_job(JOB_COUNT + 1, "ben")
+            await asyncio.to_thread(wait_until, lambda: site.results)
+            assert site.results == {JOB_COUNT + 1: [b"values"]}
+            assert site.started.count("ana") == workers.EVENT_SLOT_COUNT - 1
+
+    monkeypatch.setattr(workers, "STOP_CHECK_INTERVAL_S", 0.01)
     uvloop.run(run_jobs())
 
 

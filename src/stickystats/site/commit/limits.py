@@ -22,6 +22,8 @@ class Load(NamedTuple):
     attempt_count: int
     size_bytes: int
     new_attempt_count: int  # That the call adds to the dataset's state, tombstones included.
+    # Of an abort's requests. It has its own limit, so that no abort waits for a prepare.
+    abort_size_bytes: int = 0
 
 
 def needs_sparse_floor(dataset: Dataset) -> bool:
@@ -32,20 +34,21 @@ def measure_call(dataset: Dataset, call: CallBody) -> Load:
     if isinstance(call, Commit):
         return Load(len(call.attempts), 0, 0)
     new_attempt_count = sum(number not in dataset.attempts for number in call.attempts)
-    if isinstance(call, Abort):
-        return Load(len(call.attempts), 0, new_attempt_count)
     size_bytes = 0
     for request in call.requests:
         size_bytes += len(request.network_snapshot) + sum(map(len, request.definitions))
         size_bytes += DEFINITION_OVERHEAD_BYTES * len(request.definitions)
-        new_attempt_count += len(request.supersedes)
+    if isinstance(call, Abort):
+        return Load(len(call.attempts), 0, new_attempt_count, size_bytes)
+    new_attempt_count += sum([len(request.supersedes) for request in call.requests])
     return Load(len(call.requests), size_bytes, new_attempt_count)
 
 
 def is_overloaded(dataset: Dataset, call: CallBody, load: Load, others: Iterable[Load]) -> bool:
     """`load` is that of `call`, and `others` are those of the calls in progress."""
     total = Load(*map(sum, zip(load, *others, strict=True)))
-    if total.attempt_count > MAX_ATTEMPTS_IN_PROGRESS or total.size_bytes > MAX_BYTES_IN_PROGRESS:
+    size_bytes = max(total.size_bytes, total.abort_size_bytes)
+    if total.attempt_count > MAX_ATTEMPTS_IN_PROGRESS or size_bytes > MAX_BYTES_IN_PROGRESS:
         return True
     excess_count = len(dataset.attempts) + total.new_attempt_count - MAX_ATTEMPTS_PER_DATASET
     if isinstance(call, Commit) or not load.new_attempt_count or excess_count <= 0:

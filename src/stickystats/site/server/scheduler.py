@@ -1,26 +1,18 @@
 """Runs a site's scans on threads: in lanes by cost, and analysts in turn."""
 
 import asyncio
-import math
 import threading
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from queue import SimpleQueue
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
 
 from stickystats.store.scan.timeslice import request_long_timeslice
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
-
-
-class _Batch(NamedTuple, Generic[Task]):
-    tasks: list[Task]
-    analysts: list[str]  # One per task.
-
-
-_Inbox = SimpleQueue[_Batch[Task] | None]
+_Inbox = SimpleQueue[list[Task] | None]
 
 
 @dataclass(slots=True)
@@ -28,35 +20,29 @@ class Lane(Generic[Task]):
     free_slot_count: int
     max_batch_size: int = 1
     is_heavy: bool = True
-    max_analyst_task_count: float = math.inf  # Of one analyst's tasks that run at once.
-    running_counts: Counter[str] = field(default_factory=Counter)  # By analyst.
+    # Whether an analyst may start a task beside the lane's running tasks. For batches of one task.
+    can_start: Callable[[str, list[Task]], bool] | None = None
     queues: dict[str, deque[Task]] = field(default_factory=dict)  # By analyst, next turn first.
+    running_batches: dict[_Inbox[Task], list[Task]] = field(default_factory=dict)
     # A stack: the last thread to finish has warm caches.
     idle_inboxes: list[_Inbox[Task]] = field(default_factory=list)
 
-    def take_batch(self) -> _Batch[Task]:
-        batch: _Batch[Task] = _Batch([], [])
-        while len(batch.tasks) < self.max_batch_size:
+    def take_batch(self) -> list[Task]:
+        tasks: list[Task] = []
+        while self.queues and len(tasks) < self.max_batch_size:
             if (analyst := self._find_next_analyst()) is None:
                 break
             queue = self.queues.pop(analyst)
-            batch.tasks.append(queue.popleft())
-            batch.analysts.append(analyst)
-            self.running_counts[analyst] += 1
+            tasks.append(queue.popleft())
             if queue:
                 self.queues[analyst] = queue
-        return batch
-
-    def finish_batch(self, batch: _Batch[Task]) -> None:
-        for analyst in batch.analysts:
-            if count := self.running_counts.pop(analyst) - 1:
-                self.running_counts[analyst] = count
+        return tasks
 
     def _find_next_analyst(self) -> str | None:
-        for analyst in self.queues:
-            if self.running_counts.get(analyst, 0) < self.max_analyst_task_count:
-                return analyst
-        return None
+        if self.can_start is None:
+            return next(iter(self.queues))
+        running_tasks = [task for batch in self.running_batches.values() for task in batch]
+        return next((name for name in self.queues if self.can_start(name, running_tasks)), None)
 
 
 class Scheduler(Generic[Task, Result]):
@@ -84,7 +70,7 @@ class Scheduler(Generic[Task, Result]):
 
     def submit_task(self, task: Task, analyst: str, lane_index: int) -> None:
         self._lanes[lane_index].queues.setdefault(analyst, deque()).append(task)
-        self._schedule_dispatch()
+        self.schedule_dispatch()
 
     def remove_tasks(self, predicate: Callable[[Task], bool]) -> list[Task]:
         """Remove and return the waiting tasks that satisfy `predicate`."""
@@ -104,8 +90,11 @@ class Scheduler(Generic[Task, Result]):
         for inbox in self._inboxes:
             inbox.put(None)
 
-    def _schedule_dispatch(self) -> None:
-        """A thread that is woken before the loop has finished its work only waits for the GIL."""
+    def schedule_dispatch(self) -> None:
+        """Call this when the result of a lane's `can_start` may have changed.
+
+        A thread that is woken before the loop has finished its work only waits for the GIL.
+        """
         if not self._is_dispatch_scheduled:
             self._is_dispatch_scheduled = True
             self._loop.call_soon(self._dispatch_tasks)
@@ -114,19 +103,19 @@ class Scheduler(Generic[Task, Result]):
         self._is_dispatch_scheduled = False
         for lane in self._lanes:
             while lane.queues and lane.free_slot_count and not self._is_closed:
-                if not (batch := lane.take_batch()).tasks:
+                if not (tasks := lane.take_batch()):
                     break
                 try:
                     inbox = (
                         lane.idle_inboxes.pop() if lane.idle_inboxes else self._start_thread(lane)
                     )
                 except (RuntimeError, MemoryError) as error:  # A limit on tasks or on memory.
-                    lane.finish_batch(batch)
-                    for task in batch.tasks:
+                    for task in tasks:
                         self._complete_task(task, error)
                 else:
                     lane.free_slot_count -= 1
-                    inbox.put(batch)
+                    lane.running_batches[inbox] = tasks
+                    inbox.put(tasks)
 
     def _start_thread(self, lane: Lane[Task]) -> _Inbox[Task]:
         inbox: _Inbox[Task] = SimpleQueue()
@@ -140,28 +129,28 @@ class Scheduler(Generic[Task, Result]):
     def _run_batches(self, inbox: _Inbox[Task], lane: Lane[Task]) -> None:
         if lane.is_heavy:
             request_long_timeslice()
-        while batch := inbox.get():
+        while tasks := inbox.get():
             try:
-                results = self._run_batch(batch.tasks)
+                results = self._run_batch(tasks)
             except Exception as error:
-                results = [error] * len(batch.tasks)
+                results = [error] * len(tasks)
             if not self._is_closed:
-                self._loop.call_soon_threadsafe(self._complete_batch, inbox, lane, batch, results)
-            del batch, results
+                self._loop.call_soon_threadsafe(self._complete_batch, inbox, lane, tasks, results)
+            del tasks, results
 
     def _complete_batch(
         self,
         inbox: _Inbox[Task],
         lane: Lane[Task],
-        batch: _Batch[Task],
+        tasks: list[Task],
         results: Sequence[Result | Exception],
     ) -> None:
         if self._is_closed:
             return
         lane.free_slot_count += 1
-        lane.finish_batch(batch)
+        del lane.running_batches[inbox]
         lane.idle_inboxes.append(inbox)
-        for task, result in zip(batch.tasks, results, strict=True):
+        for task, result in zip(tasks, results, strict=True):
             self._complete_task(task, result)
         if lane.queues:
-            self._schedule_dispatch()
+            self.schedule_dispatch()

@@ -37,8 +37,10 @@ HEAVY_SLOT_COUNT = 4 if CORE_COUNT >= 8 else 1
 # lane, so that it waits only for delays of about its own length.
 EVENT_LANE_BOUNDS_S = (2.0, 16.0)
 EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
-# By lane. A scan is never preempted, so one analyst must not get all of a lane, or all cores.
-ANALYST_EVENT_SLOT_COUNTS = (EVENT_SLOT_COUNT // 4, max(1, EVENT_SLOT_COUNT // 8), 1)
+# A scan is never preempted, so an analyst's scans, stopping or not, leave one slot of each lane.
+MAX_ANALYST_EVENT_SLOTS = EVENT_SLOT_COUNT - 1
+# By lane, without the scans that are stopping. One in the last lane can use a core for hours.
+ANALYST_EVENT_SLOT_COUNTS = (MAX_ANALYST_EVENT_SLOTS, MAX_ANALYST_EVENT_SLOTS, 1)
 PLANNING_WORKER_COUNT = 2
 MAX_LIGHT_PLANNING_BYTES = 64 << 10
 # A larger plan takes 5 to 500 MB, or its scan up to 760 MB instead of 140. It needs a slot while it
@@ -119,7 +121,10 @@ class DrawWorkers:
             self._complete_task,
         )
         self._event_scheduler: Scheduler[_Task, DrawValues] = Scheduler(
-            [Lane(EVENT_SLOT_COUNT, max_analyst_task_count=it) for it in ANALYST_EVENT_SLOT_COUNTS],
+            [
+                Lane(EVENT_SLOT_COUNT, can_start=partial(self._can_start_scan, slot_count))
+                for slot_count in ANALYST_EVENT_SLOT_COUNTS
+            ],
             self._draw_event_values,
             self._complete_event_task,
         )
@@ -196,6 +201,12 @@ class DrawWorkers:
         self._stop_obsolete_scan(task, completed, stopper)
         return completed
 
+    def _can_start_scan(self, slot_count: int, analyst: str, running_tasks: list[_Task]) -> bool:
+        """A scan leaves `slot_count` when it becomes obsolete, a time that depends on no row."""
+        tasks = [task for task in running_tasks if task.job.entry.analyst == analyst]
+        needed_count = sum(not self._is_task_obsolete(task) for task in tasks)
+        return len(tasks) < MAX_ANALYST_EVENT_SLOTS and needed_count < slot_count
+
     def _stop_obsolete_scan(
         self, task: _Task, completed: asyncio.Event, stopper: ScanStopper
     ) -> None:
@@ -203,6 +214,7 @@ class DrawWorkers:
         if not completed.is_set():
             if self._is_task_obsolete(task):
                 stopper.request_stop()
+                self._event_scheduler.schedule_dispatch()
             asyncio.get_running_loop().call_later(
                 STOP_CHECK_INTERVAL_S, self._stop_obsolete_scan, task, completed, stopper
             )
@@ -211,7 +223,7 @@ class DrawWorkers:
         """An abort leaves its job with the participant. A restored release has attempt 0."""
         entry = task.job.entry
         if entry.attempt and (dataset := self._replica.machine.state.datasets.get(entry.dataset)):
-            if entry.attempt in dataset.attempts or dataset.is_closed(entry.attempt):
+            if dataset.has_vote(entry.attempt):
                 return True
             snapshot = dataset.snapshots.get(entry.snapshot)
             if snapshot and snapshot.is_retired and not entry.signed_attempt:

@@ -159,6 +159,35 @@ def test_abort_does_not_wait_for_the_analysts_heavy_attempts():
     assert queue.start_all() == [cancelled]
 
 
+def test_window_counts_the_requests_in_light_aborts():
+    queue, site_count = Queue(), limits.MAX_COUNTED_LIGHT_SITES
+    definition = bytes(limits.MAX_LIGHT_DEFINITION_BYTES // 2)
+    for request in [queue.add("ana", definition=definition) for _ in range(512)]:
+        queue.scheduler.remove(request)
+        request.withdrawal = CANCELLED_REFUSAL
+        queue.scheduler.add(request, queue.now_ms, may_be_unaudited=True)
+    sent_bytes = []
+    while request := queue.scheduler.find_next(queue.now_ms):
+        assert queue.scheduler.start(request, site_count, may_be_unaudited=True) == "light"
+        sent_bytes.append(site_count * len(definition))
+    assert 0 < sum(sent_bytes[1:]) < limits.MAX_ACTIVE_BYTES
+
+
+def test_aborts_with_large_requests_start_one_at_a_time_and_delay_no_other_attempt():
+    queue = Queue()
+    *sent, unsent = [queue.add("ana", definition=bytes(2**22)) for _ in range(13)]
+    small = queue.add("ana")
+    for request in (*sent, unsent, small):
+        queue.scheduler.remove(request)
+        request.withdrawal = CANCELLED_REFUSAL
+        queue.scheduler.add(request, queue.now_ms, may_be_unaudited=request is not unsent)
+    others = [queue.add("ben"), queue.add("ben", HEAVY)]
+    started_numbers = {request.attempt for request in queue.start_all()}
+    assert started_numbers == {request.attempt for request in (sent[0], unsent, small, *others)}
+    queue.close(sent[0])
+    assert queue.start_all() == [sent[1]]
+
+
 def test_large_event_definitions_of_one_analyst_limit_no_other():
     queue, small = Queue(), b'{"kind":"count","events":{}}'
     large = small + b" " * limits.MAX_ACTIVE_HEAVY_DEFINITION_BYTES

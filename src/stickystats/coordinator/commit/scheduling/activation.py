@@ -60,7 +60,7 @@ class AttemptQueue:
 
     def add_request(self, request: Request, now_ms: float) -> None:
         self.backlog.add(request)
-        self._schedulers[request.dataset].add(request, now_ms)
+        self._schedulers[request.dataset].add(request, now_ms, self._may_be_unaudited(request))
         self.may_activate = True
 
     def interrupt_attempt(
@@ -70,7 +70,7 @@ class AttemptQueue:
         self._schedulers[request.dataset].remove(request)
         self.may_activate = True
         if INTERRUPTIONS[interruption] == "queued":
-            self._schedulers[request.dataset].add(request, now_ms)
+            self._schedulers[request.dataset].add(request, now_ms, self._may_be_unaudited(request))
         else:
             self.backlog.remove(request)
             self._sent_numbers.discard(request.attempt)
@@ -120,6 +120,11 @@ class AttemptQueue:
             or request.attempt in self._state.reopened_attempts
         )
 
+    def _may_be_unaudited(self, request: Request) -> bool:
+        if not request.withdrawal:
+            return False
+        return request.attempt in self._sent_numbers or bool(request.supersedes)
+
     def _continue_sweeps(self) -> None:
         """Keep one step in the log at a time, so that reads are served between the steps."""
         applied_count = self._machine.sweep_entry_count
@@ -141,9 +146,9 @@ class AttemptQueue:
                 return
             assert request is not None
             checked_links = links
-            is_heavy = scheduler.start(request, len(links), self.can_resume(request)) != "light"
-            was_sent = request.attempt in self._sent_numbers or request.supersedes
-            may_be_unaudited = bool(request.withdrawal and was_sent)
+            may_be_unaudited = self._may_be_unaudited(request)
+            lane = scheduler.start(request, len(links), self.can_resume(request), may_be_unaudited)
+            is_heavy = lane != "light"
             attempt = self.active[request.attempt] = Attempt(request, is_heavy, may_be_unaudited)
             self._batchers[attempt.is_heavy].add_attempt(attempt)
 

@@ -2,7 +2,7 @@
 
 Each analyst has a queue per lane. Heavy attempts have limits of their own, so that a flood of them
 leaves the sites and the coordinator free for light ones. So do attempts with events, whose delay at
-the sites can last minutes.
+the sites can last minutes, and aborts that include a large request.
 """
 
 import math
@@ -14,7 +14,7 @@ from typing import Literal
 from stickystats.coordinator.state.model import Request
 from stickystats.protocol.seal import get_reply_size
 from stickystats.query.statistics.codec import has_events
-from stickystats.query.statistics.weight import is_heavy_release
+from stickystats.query.statistics.weight import MAX_LIGHT_DEFINITION_BYTES, is_heavy_release
 
 MAX_ACTIVE_ATTEMPTS = 2048  # Two seconds at 1,000 releases a second.
 MAX_ACTIVE_HEAVY_ATTEMPTS = 256  # And as many with events.
@@ -35,7 +35,7 @@ LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT = 6
 AGING_PERIOD = 4
 AGING_THRESHOLD_MS = 3000.0
 
-Lane = Literal["light", "heavy", "events"]
+Lane = Literal["light", "heavy", "events", "large_aborts"]
 _QueueKey = tuple[str, Lane]  # With the analyst.
 
 
@@ -84,11 +84,13 @@ class Scheduler:
     def has_queued(self) -> bool:
         return bool(self._queues)
 
-    def add(self, request: Request, now_ms: float) -> None:
+    def add(self, request: Request, now_ms: float, may_be_unaudited: bool = False) -> None:
+        """With `may_be_unaudited`, here and in `start`, the attempt's abort includes `request`."""
         if self._last_analyst not in (None, request.analyst):
             self._shared_until_ms = now_ms + ANALYST_PRESENCE_MS
         self._last_analyst = request.analyst
-        key = (request.analyst, select_lane(request))
+        is_large_abort = may_be_unaudited and request.size_bytes > MAX_LIGHT_DEFINITION_BYTES
+        key = (request.analyst, "large_aborts" if is_large_abort else select_lane(request))
         self._queues.setdefault(key, OrderedDict())[request.attempt] = request
         self._queued[request.attempt] = (now_ms, key)
 
@@ -108,7 +110,13 @@ class Scheduler:
                 return next(iter(self._queues[key].values()))
         return None
 
-    def start(self, request: Request, site_count: int, is_resumed: bool = False) -> Lane:
+    def start(
+        self,
+        request: Request,
+        site_count: int,
+        is_resumed: bool = False,
+        may_be_unaudited: bool = False,
+    ) -> Lane:
         self._start_count += 1
         _, (analyst, lane) = self._queued[request.attempt]
         self._queues.move_to_end((analyst, lane))
@@ -121,6 +129,8 @@ class Scheduler:
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
         if not request.withdrawal:
             size_bytes += site_count * (request.size_bytes + reply_bytes)
+        elif may_be_unaudited:
+            size_bytes += site_count * request.size_bytes
         self._active[request.attempt] = (lane, size_bytes)
         self._update_usage(request, lane, size_bytes, 1)
         return lane
@@ -140,6 +150,8 @@ class Scheduler:
             return 0
         if lane == "events":
             return MAX_ANALYST_EVENT_ATTEMPTS
+        if lane == "large_aborts":
+            return MAX_ACTIVE_HEAVY_ATTEMPTS
         limit = 1 if now_ms < self._shared_until_ms else SOLE_ANALYST_HEAVY_ATTEMPTS
         return limit + self._usages["light"].count // LIGHT_ATTEMPTS_PER_HEAVY_ATTEMPT
 
