@@ -130,6 +130,9 @@ class SiteGroup(Group):
                 # A settlement also aborts the attempts that no leader had started.
                 require(not isinstance(reply, Committed), "P6: commit without a prepare")
                 continue
+            if isinstance(reply, Committed):
+                is_signed = reply.attempt in body.decisions
+                world.models[body.dataset].record_commit(self.name, reply.attempt, is_signed)
             world.models[body.dataset].check_reply(self.name, reply)
             is_yes = isinstance(reply, Vote) and reply.refusal is None
             if is_yes and world.is_faulty and world.random.random() < world.profile.conflict_rate:

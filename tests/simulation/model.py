@@ -27,6 +27,7 @@ from tests.support.pooled import get_totals
 LOG_ATTRIBUTE_NAMES = (
     "active_rosters",
     "closed_numbers",
+    "late_numbers",
     "decided_numbers",
     "withdrawn_numbers",
     "interrupted_ids",
@@ -57,6 +58,7 @@ class AttemptModel:
     abandoned_ms: float = inf  # When the operator first did, even if a rollback lost that entry.
     is_commit_sent: bool = False
     commit_sites: set = field(default_factory=set)  # They were sent a commit, conflicting or not.
+    unsigned_sites: set = field(default_factory=set)  # Their first commit had no decision.
     # Their rollback lost a cheating coordinator's commit, of which its log had no decision.
     concealed_sites: set = field(default_factory=set)
     # By site and draw: the site refunded it and committed a later attempt, before a rollback.
@@ -243,9 +245,13 @@ class Model:
         attempt.decision_index = min(attempt.decision_index, len(self.decided_numbers))
         if number not in self.decided_numbers:
             self._reorder_lost_decision(attempt)
-            attempt.earlier_numbers |= self.decided_numbers - self.closed_numbers
+            attempt.earlier_numbers |= self._get_open_decisions()
         self.decided_numbers.add(number)
         self._record_payer(attempt, attempt.snapshots)
+
+    def _get_open_decisions(self):
+        """The log ignores an entry that closes an attempt after its drop."""
+        return self.decided_numbers - (self.closed_numbers - self.late_numbers)
 
     def _reorder_lost_decision(self, attempt):
         """Put `attempt` after those that this log has decided, unless a site has its lost commit.
@@ -355,6 +361,13 @@ class Model:
         self._counters["attempt superseded after a commit"] += any(
             True in other.outcomes.values() for other in predecessors
         )
+
+    def record_commit(self, name, number, is_signed):
+        attempt = self.attempts[number]
+        if not is_signed and name not in attempt.commit_times_ms:
+            attempt.unsigned_sites.add(name)
+        for draw in attempt.get_draws(name):
+            self.sites[name].first_commits.setdefault(draw, attempt)
 
     def check_reply(self, site, reply):
         attempt = self.attempts[reply.attempt]
@@ -575,7 +588,7 @@ class Model:
         )
 
     def _has_open_decision(self, analyst, definition):
-        attempts = filter(None, map(self.attempts.get, self.decided_numbers - self.closed_numbers))
+        attempts = filter(None, map(self.attempts.get, self._get_open_decisions()))
         return any(
             definition == other
             for attempt in attempts

@@ -73,6 +73,7 @@ class SiteModel:
         self.first_sent_ms = {}  # By such a draw.
         self.recorded_draws = set()  # The coordinator's log charged them.
         self.decided_attempts = defaultdict(list)  # By draw, in order, until it is recorded.
+        self.first_commits = {}  # By draw: the attempt that the site committed first.
         self.charging_attempts = {}  # By draw: the attempt whose publication recorded it.
         self.published_payers = {}  # By draw that a `Publish` charged: who can have paid.
         self.unrecoverable_draws = set()  # The site and the coordinator both lost their charge.

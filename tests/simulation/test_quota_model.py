@@ -99,6 +99,43 @@ def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(mi
     assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
 
 
+@pytest.mark.parametrize("missing_condition", [None, "unsigned", "first", "rollback", "repair"])
+def test_repair_charges_the_analyst_of_an_unsigned_first_commit(missing_condition):
+    """Ben's attempt is decided first, and a cheating coordinator makes the site commit cho's."""
+    model = create_model(Scheduler())
+    backup, draws = model.save_log_state(), model.attempts[0].get_draws(SITE)
+    model.check_decision(0)
+    model.record_conflict(SITE, 1)
+    model.check_decision(1)
+    for number in (0, 1) if missing_condition == "first" else (1, 0):
+        model.record_commit(SITE, number, number == 0 or missing_condition == "unsigned")
+    if missing_condition != "rollback":
+        model.roll_back_log_state(*backup)
+    if missing_condition != "repair":
+        model.recovered_ids.add(model.attempts[1].call.release_id)
+    model.attempts[0].published_sites.add(SITE)
+    model.sites[SITE].charging_attempts = dict.fromkeys(draws, model.attempts[0])
+    model.check_charges(SITE, draws)
+    for analyst in ("ben", "cho"):
+        expected = QUERY.epsilon * (analyst == ("ben" if missing_condition else "cho"))
+        assert get_quota_bounds(model, analyst) == (expected, expected)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_entry_that_follows_a_drop_does_not_end_the_first_decision(is_late):
+    model = create_model(Scheduler())
+    model.check_decision(0)
+    model.closed_numbers.add(0)
+    if is_late:
+        model.late_numbers.add(0)
+    model.check_decision(1)
+    model.record_published_payers(model.attempts[1])
+    model.check_charges(SITE, model.attempts[1].get_draws(SITE))
+    for analyst in ("ben", "cho"):
+        expected = QUERY.epsilon * (analyst == ("ben" if is_late else "cho"))
+        assert get_quota_bounds(model, analyst) == (expected, expected)
+
+
 @pytest.mark.parametrize("has_first_ended", [False, True])
 def test_published_draw_has_exactly_one_payer(has_first_ended):
     """Ben's attempt is decided first, cho's second, and that of dee third, which is published."""
