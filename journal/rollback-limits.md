@@ -55,6 +55,7 @@ Both documents have the same draws of a and b, and nothing is charged twice. A r
 | A site and the coordinator lose the same interval, and no repair has read that site in between. The steward must state what it spent, the site refuses draws until then, and that interval's settings are lost. | Both fail before the site's commit or its steward's change, or after it. Other members never see its settings, and datasets without those members leave no trace at all. Serving at once would overspend in the second. |
 | An attempt gets a retryable refusal after a site's rollback, although that site would now accept it. | The site had voted no, and the others have aborted. Or the prepare never reached it. Its disk is the same, and an abort is final at the others, so only a new attempt can succeed. It costs nothing. |
 | A request that an epoch aborts pays quota for the draws that some sites had committed for it, while its last site is absent or restored. | The last site's commit is lost with its disk, and the analyst has the document. Or that site never committed. The coordinator sees the same commits. A free first case would let the quota be spent twice. |
+| After a rollback, the analyst of a cheating coordinator's commit pays for a shared draw that another's attempt was the first to decide. | That commit has no decision, and precedes the other's at every site. The lost log had published it before the other's decision, or had decided the other first. The audit trails are equal (`test_unsigned_commits.py`). |
 | A steward's unconfirmed change, refusals and actors are missing after a site's rollback. | One in which they happened, and one in which they did not. The coordinator had logged neither. |
 | A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. |
 | A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |

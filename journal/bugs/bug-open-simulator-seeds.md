@@ -127,6 +127,30 @@ So was seed 62016204 of `outages_with_restore` at 648d88a1. A site was dropped f
 attempt was the next to be decided, and rightly paid. No entry closes a superseded attempt, so the model took ben's as open at cho's decision,
 and expected the first publisher to pay. It now ignores an attempt from which that site was dropped, and still expects exactly one payer.
 
+## The run of 40,000 seeds at 648d88a1
+
+Six seeds failed, two of which are above. Each of the others passes at that commit with only the named change.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 62029500 of `repairs_with_drops` | [A repair charged the quota for an abandoned release](bug-repair-charges-abandoned-release.md), whose document it had assembled. | 7f0012be and 876132f9. The first alone is not enough. |
+| 62038151 of `coordinator_twice_drops` | [An analyst read another's final refusal, and her key stayed bound](bug-final-refusal-leaves-key-bound.md). | eed83770, with simulated analysts that read their own refusal. Neither alone is enough. |
+| 62037501 of `outages_with_restore` | The checker. The log ignored a `Publish` of ben's decided attempt that followed its drop, and the successor rightly paid. The model took that entry as the attempt's end, and expected cho to pay. | The attempt stays open in the model (`test_entry_that_follows_a_drop_does_not_end_the_first_decision`). |
+| 62028212 of `coordinator_twice` | The checker. A cheating coordinator's commit of ben's attempt, with no decision, was the site's first of a draw. A rollback lost every decision, and the repair charged ben. The model expected an attempt that was decided earlier to pay. | The model expects exactly ben (`test_repair_charges_the_analyst_of_an_unsigned_first_commit`). |
+
+For 62028212 we first planned to make the repair prefer a later signed commit. That would pass the seed, but charge the wrong analyst whenever
+the unsigned attempt was published first: a later decision names its own analyst for a draw that is already charged.
+`test_unsigned_commits.py` runs both histories, and shows equal audit trails with different payers. So it is a [limit](../rollback-limits.md#information-that-no-party-holds).
+
+The new rule names one payer, where the old one allowed several or none. It applies only to a recovered per-site release whose first commit was
+unsigned at every site, with no decision in the current log and no rollback of those sites. With `conflict_rate` raised to 0.9, it applied in
+178 of 883 seeds of four rollback presets, and held in each.
+
+One of those 883 seeds failed another check, and is **open**, with no directed test: 64140208 of `coordinator_and_site` at 5cbfb754, with that
+rate. A cheating coordinator made a site abort two decided attempts, and the site forgot them. The coordinator's rollback reopened them, and the site's
+restore put them in doubt. An abort then kept their charges, but `resolve_doubt` marks only a remembered attempt as charged, so the reply listed them as refunded. So the site had charged 0.03, the
+coordinator showed 0.02, and the site refused a request with `budget_exceeded`. We did not check whether a later repair copies those charges.
+
 ## Four seeds of 0.7.0
 
 These are swarm seeds of 3f60734f, each with a rollback of the coordinator and of a site.
