@@ -30,6 +30,12 @@ def create_model(scheduler):
     return model
 
 
+def assert_only_payer(model, payer):
+    for analyst in ("ben", "cho", "dee"):
+        expected = QUERY.epsilon * (analyst == payer)
+        assert get_quota_bounds(model, analyst) == (expected, expected)
+
+
 @pytest.mark.parametrize(
     ("lost_decisions", "has_commit", "is_site_rolled_back", "new_decisions", "expected_payer"),
     [
@@ -58,9 +64,7 @@ def test_new_log_orders_the_decisions_unless_a_site_has_the_lost_commit(
     for attempt in model.attempts.values():
         attempt.published_sites.add(SITE)
     model.check_charges(SITE, model.attempts[0].get_draws(SITE))
-    for analyst in ("ben", "cho"):
-        expected = QUERY.epsilon * (analyst == expected_payer)
-        assert get_quota_bounds(model, analyst) == (expected, expected)
+    assert_only_payer(model, expected_payer)
 
 
 @pytest.mark.parametrize("missing_condition", [None, "conflict", "decision", "commit", "rollback"])
@@ -116,9 +120,7 @@ def test_repair_charges_the_analyst_of_an_unsigned_first_commit(missing_conditio
     model.attempts[0].published_sites.add(SITE)
     model.sites[SITE].charging_attempts = dict.fromkeys(draws, model.attempts[0])
     model.check_charges(SITE, draws)
-    for analyst in ("ben", "cho"):
-        expected = QUERY.epsilon * (analyst == ("ben" if missing_condition else "cho"))
-        assert get_quota_bounds(model, analyst) == (expected, expected)
+    assert_only_payer(model, "ben" if missing_condition else "cho")
 
 
 @pytest.mark.parametrize("is_late", [False, True])
@@ -131,9 +133,7 @@ def test_entry_that_follows_a_drop_does_not_end_the_first_decision(is_late):
     model.check_decision(1)
     model.record_published_payers(model.attempts[1])
     model.check_charges(SITE, model.attempts[1].get_draws(SITE))
-    for analyst in ("ben", "cho"):
-        expected = QUERY.epsilon * (analyst == ("ben" if is_late else "cho"))
-        assert get_quota_bounds(model, analyst) == (expected, expected)
+    assert_only_payer(model, "ben" if is_late else "cho")
 
 
 @pytest.mark.parametrize("has_first_ended", [False, True])
@@ -148,6 +148,4 @@ def test_published_draw_has_exactly_one_payer(has_first_ended):
         model.closed_numbers.add(0)
     model.record_published_payers(model.attempts[2])
     model.check_charges(SITE, model.attempts[2].get_draws(SITE))
-    for analyst in ("ben", "cho", "dee"):
-        expected = QUERY.epsilon * (analyst == ("dee" if has_first_ended else "ben"))
-        assert get_quota_bounds(model, analyst) == (expected, expected)
+    assert_only_payer(model, "dee" if has_first_ended else "ben")
