@@ -15,3 +15,19 @@ Releasing every earlier key at any final refusal is one line, and was the first 
 of a request that ana is about to repeat, and after a rotation she would pay for a second release.
 
 **Tests.** `test_aborted_keys.py`. **Cost.** One lookup per final refusal of a release that was refused before.
+
+## The first fix was incomplete
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptoms.** After ben cancelled an equal request, every copy of ana's aborted call got 503, which the first fix had introduced. Until the
+sites acknowledged his abort, she read `cancelled` with her key bound. And after an abort of ben's request, a late copy of her cancelled call
+started the release and charged her.
+
+**Cause.** A refusal replaced the earlier record, and kept only the refusals of analysts with bound keys. The poll, the copy of a call and
+the key each derived an analyst's outcome in another way.
+
+**Fix.** Each requester keeps the outcome of their own latest request (`collect_personal_refusals`). A copy starts the release again, and a
+key stays bound, only if that outcome is `unavailable`. A cancellation makes it final, also while another analyst's request is open.
+
+**Tests.** `test_aborted_keys.py`. **Cost.** A refused release stores one refusal per earlier requester.

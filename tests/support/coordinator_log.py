@@ -100,9 +100,9 @@ class CoordinatorLog(Replayer):
     def restart_replica(self):
         self.application.restore(self.application.serialize())
 
-    def submit_command(self, command):
+    def submit_command(self, command, call=None):
         sequence = self._sequence = self._sequence + 1
-        self.apply_entry(commands.Submission(b"origin", sequence, sequence, 0, command))
+        self.apply_entry(commands.Submission(b"origin", sequence, sequence, 0, command, call=call))
         return self.machine.state.sessions[b"origin"].outcomes[sequence]
 
     def create_analyst(self, name, quota=None):

@@ -10,6 +10,10 @@ from stickystats.coordinator.state.admission import sweeps
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.admission.idempotency import bind_idempotency_key
 from stickystats.coordinator.state.admission.open_requests import Observer
+from stickystats.coordinator.state.admission.refusals import (
+    collect_personal_refusals,
+    select_refusal,
+)
 from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.admission.saved_release_lookup import index_legacy_releases
 from stickystats.coordinator.state.archive import (
@@ -74,7 +78,8 @@ class CoordinatorMachine:
         """As `get_release`, but for clients a cancelled release ends before its abort does."""
         release = self.get_release(release_id)
         if isinstance(release, Request) and not release.active_requesters:
-            refusals, is_lost = release.delivery.personal_refusals, release.delivery.has_lost_commit
+            refusals = collect_personal_refusals(self.archive, release)
+            is_lost = release.delivery.has_lost_commit
             return RefusedRelease(CANCELLED_REFUSAL, refusals, has_lost_commit=is_lost)
         return release
 
@@ -261,13 +266,12 @@ class CoordinatorMachine:
 
         def is_aborted(release_id: bytes) -> bool:
             """A client retries a retryable refusal with the same call."""
-            release = self.get_release(release_id)
-            if not isinstance(release, RefusedRelease) or release.refusal.code != "unavailable":
+            release = self.get_visible_release(release_id)
+            if not isinstance(release, RefusedRelease):
                 return False
-            is_personal = isinstance(command, commands.Admit) and (
-                release.personal_refusals.get(command.analyst) == CANCELLED_REFUSAL
-            )
-            return not (is_personal and self.state.rules_version >= 3)
+            if isinstance(command, commands.Admit) and self.state.rules_version >= 3:
+                return select_refusal(release, command.analyst, False).code == "unavailable"
+            return release.is_retryable
 
         return apply_call(self.state, self._records, call, command, apply_authenticated, is_aborted)
 

@@ -86,9 +86,8 @@ class Cancellations:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         is_administrator = self._state.analysts[analyst].is_administrator
         if isinstance(request, RefusedRelease):
-            if request.is_retryable and self._state.rules_version >= 3:
-                self._cancel_aborted_request(release_id, request, analyst, is_administrator)
-                names = [name for name in request.requesters if is_administrator or name == analyst]
+            if self._state.rules_version >= 3:
+                names = self._cancel_aborted_request(release_id, request, analyst, is_administrator)
                 self._record_cancellations(request.dataset, release_id, names, {})
             return
         if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
@@ -103,7 +102,7 @@ class Cancellations:
             raise Refused("unavailable", DEFERRED_DETAIL)
         if self._state.rules_version >= 3:
             self._release_keys(request, [analyst])  # Also after a personal refusal.
-            self._release_aborted_keys(release_id, analyst, is_administrator)
+            analysts.update(self._cancel_earlier_request(release_id, analyst, is_administrator))
             call_ids = request.delivery.call_ids
             self._record_cancellations(request.dataset, release_id, sorted(analysts), call_ids)
 
@@ -117,7 +116,8 @@ class Cancellations:
             with self._queue.update_request(request):
                 self._defer_cancellations(request, [analyst])
                 self._release_keys(request, [analyst])  # Also if another requester publishes it.
-            return self._release_aborted_keys(release_id, analyst, is_administrator=False)
+            self._cancel_earlier_request(release_id, analyst, is_administrator=False)
+            return
         release = self._archive.get_release(release_id) or RefusedRelease(aborted_refusal)
         if isinstance(release, RefusedRelease) and release.is_retryable:
             requesters = tuple(dict.fromkeys([*release.requesters, analyst]))
@@ -200,10 +200,20 @@ class Cancellations:
         cancellation = replace(cancellation, log_sequence=self._state.log_sequence, signature=b"")
         append_cancellations(self._state.cancellations, [cancellation])
 
+    def _cancel_earlier_request(
+        self, release_id: bytes, analyst: str, is_administrator: bool
+    ) -> list[str]:
+        """As `_cancel_aborted_request`, while a later request for the release is open."""
+        if not isinstance(release := self._archive.get_release(release_id), RefusedRelease):
+            return []
+        return self._cancel_aborted_request(release_id, release, analyst, is_administrator)
+
     def _cancel_aborted_request(
         self, release_id: bytes, release: RefusedRelease, analyst: str, is_administrator: bool
-    ) -> None:
-        """After a retryable refusal, keys stay bound and a copy of the call starts it again."""
+    ) -> list[str]:
+        """Make a retryable refusal final and release its keys. Return the affected requesters."""
+        if not release.is_retryable:
+            return []
         if is_administrator:
             items = release.personal_refusals.items()
             refusals = {name: item for name, item in items if item.code != "unavailable"}
@@ -212,14 +222,10 @@ class Cancellations:
         elif analyst in release.requesters:
             refusals = release.personal_refusals | {analyst: CANCELLED_REFUSAL}
             self._archive.put_refusal(release_id, replace(release, personal_refusals=refusals))
-        self._release_aborted_keys(release_id, analyst, is_administrator)
-
-    def _release_aborted_keys(
-        self, release_id: bytes, analyst: str, is_administrator: bool
-    ) -> None:
         for key_group, name in self._archive.list_aborted_key_groups(release_id):
             if is_administrator or name == analyst:
                 self._archive.release_key_group(key_group)
+        return [name for name in release.requesters if is_administrator or name == analyst]
 
     def _assign_shared_key_group(self, request: Request) -> int:
         """Version 0.7.0 had one group per request."""

@@ -1,7 +1,8 @@
 """Ends an open request with a refusal, and selects what each reader of its id may learn.
 
 A refusal for a block, a missing purpose or a quota is *personal*: it concerns one requester, and
-says nothing about another analyst's equal request.
+says nothing about another analyst's equal request. Each requester reads the outcome of their own
+latest request, which another analyst's later refusal does not replace.
 """
 
 from msgspec.structs import replace
@@ -35,20 +36,15 @@ def refuse_request(
     request: Request,
     refusal: Refusal,
 ) -> None:
-    """`refusal` is for every reader who has none in `request.delivery.personal_refusals`."""
+    """`refusal` is for every reader who has none in `collect_personal_refusals`."""
     if not request.is_legacy:
         refusal = add_earlier_release(state, archive, request, refusal)
     names: list[str] = []
     if state.rules_version >= 3 and not request.is_legacy:
         names += archive.list_refused_requesters(request.release_id)
-        names += [
-            *request.delivery.personal_refusals,
-            *(item.analyst for item in request.requesters),
-        ]
+        names += _list_requester_names(request)
     dataset = request.dataset if names else ""
-    personal_refusals = request.delivery.personal_refusals
-    if refusal.code != "unavailable" and state.rules_version >= 3:
-        personal_refusals = _settle_aborted_keys(archive, request) | personal_refusals
+    personal_refusals = collect_personal_refusals(archive, request)
     release = RefusedRelease(refusal, personal_refusals, tuple(dict.fromkeys(names)), dataset)
     if request.delivery.has_lost_commit and not request.is_decided:
         release = replace(release, has_lost_commit=True)
@@ -64,24 +60,24 @@ def refuse_request(
             archive.put_aborted_key_groups(request.release_id, groups)
     else:
         _release_keys(state, archive, queue, request)
+    for key_group, name in archive.list_aborted_key_groups(request.release_id):
+        if name and select_refusal(release, name, False).code != "unavailable":
+            archive.release_key_group(key_group)
     queue.remove_request(request)
 
 
-def _settle_aborted_keys(archive: Archive, request: Request) -> dict[str, Refusal]:
-    """Release the keys that earlier, retryable refusals left bound to requesters of `request`.
-
-    Any other analyst's keys stay bound. Return the retryable refusal, which they keep reading.
-    """
+def collect_personal_refusals(archive: Archive, request: Request) -> dict[str, Refusal]:
+    """Return those of `request`, after the refusals of analysts who only sent earlier requests."""
     earlier, refusals = archive.get_release(request.release_id), {}
-    if not isinstance(earlier, RefusedRelease):
-        return {}
-    names = {*request.delivery.personal_refusals, *(item.analyst for item in request.requesters)}
-    for key_group, name in archive.list_aborted_key_groups(request.release_id):
-        if name in names:
-            archive.release_key_group(key_group)
-        elif name and archive.is_key_group_aborted(key_group):
-            refusals[name] = earlier.personal_refusals.get(name, earlier.refusal)
-    return refusals
+    if isinstance(earlier, RefusedRelease):
+        requester_names = set(_list_requester_names(request))
+        names = [name for name in earlier.requesters if name not in requester_names]
+        refusals = {name: select_refusal(earlier, name, False) for name in names}
+    return refusals | request.delivery.personal_refusals
+
+
+def _list_requester_names(request: Request) -> list[str]:
+    return [*request.delivery.personal_refusals, *(item.analyst for item in request.requesters)]
 
 
 def _release_keys(
