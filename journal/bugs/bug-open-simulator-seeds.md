@@ -121,7 +121,8 @@ With a planted bug that ignores every pin, the new check fails 26 of seeds 0 to 
 
 Seed 63200109 of `reboots_with_drops_and_rollback` at cbf5e2d6 was another error of the checker. The coordinator rebooted while its
 override was still set, which overrides the quorum again. A site rebooted during each override, and asked for two accounts, as documented.
-The checker allowed one per rollback of the disks. It now also counts each repeated override that the log shows.
+The checker allowed one per rollback of the disks. It now also counts each restart that the simulator injects while a node's override is set.
+A first version counted the overrides in the product's log, which would have excused a spurious one.
 
 So was seed 62016204 of `outages_with_restore` at 648d88a1. A site was dropped from ben's decided attempt, refunded it and returned. Cho's
 attempt was the next to be decided, and rightly paid. No entry closes a superseded attempt, so the model took ben's as open at cho's decision,

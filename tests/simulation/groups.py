@@ -196,7 +196,6 @@ class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
         self._observer = LogObserver(world, self.history)
-        self.repeated_override_count = 0  # Further overrides after one rollback of the disks.
         self.latest_decisions = []  # Of the latest commit call.
         self._genesis = genesis
 

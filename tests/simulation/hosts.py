@@ -73,6 +73,7 @@ class Node:
         self.is_disk_full = False
         self.is_held_down = False
         self.overrides_quorum = False
+        self._override_rollback_count = 0  # `group.rollback_count` at the last overriding boot.
         self.max_protocol_version = MAX_PROTOCOL_VERSION  # Of the code that the next boot runs.
         self.remaining_send_count = inf  # The process crashes when this reaches zero.
         self.wall_clock_offset_ms = 0
@@ -127,6 +128,9 @@ class Node:
             world.counters["boot interrupted"] += 1
             self._scheduler.schedule(200, self.start)
             return
+        if self.overrides_quorum:
+            group.repeated_override_count += self._override_rollback_count == group.rollback_count
+            self._override_rollback_count = group.rollback_count
         world.counters["boot trusted" if self.replica.is_trusted else "boot recovering"] += 1
         world.counters["boot from checkpoint"] += self.replica.machine.applied_index > 0
         group.history.attach_replica(self.replica)
@@ -306,6 +310,7 @@ class Group:
         self.is_shut_down = False
         self.is_offline = False  # A dropped site that stays down until the others have finished.
         self.rollback_count = 0
+        self.repeated_override_count = 0  # Injected restarts of a node whose override is still set.
         self.on_election = None  # Called once, before the next leader sends anything.
 
     def create_application(self, node, handle):

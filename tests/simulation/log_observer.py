@@ -20,6 +20,7 @@ class LogObserver:
         self._document_parts = {}
         self._cancellation_targets = set()  # Release ids, and the names of revoked analysts.
         self._recovered_cancellations = RecoveryChecker(world)
+        self._override_epoch_count = 0  # Epochs that a repeated override has started.
         self.load_history()
 
     def load_history(self):
@@ -131,8 +132,9 @@ class LogObserver:
             return
         self._counters["epoch started"] += 1
         is_override = state.incarnation_term - self._term > OVERRIDE_TERM_INCREMENT // 2
-        is_repeated_override = is_override and self._has_epoch
-        world.coordinator.repeated_override_count += is_repeated_override
+        is_injected = self._override_epoch_count < world.coordinator.repeated_override_count
+        is_repeated_override = is_override and self._has_epoch and is_injected
+        self._override_epoch_count += is_repeated_override
         self._epoch_count += not is_repeated_override
         self._has_epoch = True
         # A site can later reveal that an earlier rollback had taken the same epoch number.
