@@ -15,6 +15,7 @@ script; it is safe only if no export changes the id. The hash also lowercased al
 - An id that includes `start` changes with the time zone, so under it one such event suffices.
 - Text of 32 or more hexadecimal digits is hashed as its bytes. Other ids keep their case. The first version decoded only UUIDs, and
   trimmed the bytes, so another tester's SHA-256 ids in two cases counted twice, and sequential UUIDs were refused as equal.
+  The second ignored every hyphen, which made long composite ids equal.
 - The errors name a merge, or a split by patient, wherever that is a remedy.
 
 **Rejected.** Exempting events with different times of day, or converting explicit offsets to UTC: an export without offsets can still be in

@@ -166,5 +166,5 @@ These are swarm seeds of 3f60734f, each with a rollback of the coordinator and o
 ## The model expected a schema version to fall
 
 Seed 5 of `datasets` at 0192d4a0. A site published under version 2, lost that in a rollback, and published under version 1. Since 4ba57862
-the network keeps version 2, as intended, but the model allowed that only after a roster change. It now allows it only if some site has
-published under version 2. That is stricter after a roster change.
+the network keeps version 2, as intended, but the model allowed that only after a roster change. It now allows it after a site's
+rollback too, and in both cases only if some site has published under version 2. An independent tester (a model) found the first correction too loose.

@@ -288,7 +288,10 @@ class Analysts:
         is_first = definitions == [query.first_definition for query in queries]
         is_latest = definitions == [query.definition for query in queries]
         # The network keeps its version if the site that had it is dropped or rolled back.
-        may_be_inherited = any(
+        has_lost_site = attempt.roster != model.active_rosters[0] or any(
+            site.is_rolled_back for site in model.sites.values()
+        )
+        may_be_inherited = has_lost_site and any(
             site.schema_versions[change.value] > 1
             for site in model.sites.values()
             for change in site.snapshot.changes

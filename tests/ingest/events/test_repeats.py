@@ -251,6 +251,11 @@ def test_digest_has_one_hash_as_text_and_as_bytes(prefix, change_case):
     assert len(set(expected)) == len(ids)
 
 
+def test_hyphens_outside_a_uuid_distinguish_ids():
+    first, second = hash_field(pa.array([f"{'1' * 26}-{it}" for it in ("10-1234", "1012-34")]))
+    assert first != second
+
+
 @pytest.mark.parametrize("data_type", [pa.binary(16), pa.uuid()])
 def test_binary_uuids_identify_events(tmp_path, data_type):
     generator = random.Random(0)

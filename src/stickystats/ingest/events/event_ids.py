@@ -25,7 +25,8 @@ _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _HALF_BITS = np.uint64(32)
 _TEXTS_PER_SLICE = 1 << 13  # Hashing takes about 30 bytes of memory per byte of text.
 _NULL_TEXTS = pa.array(["", *sorted(COMMON_NULL_TOKENS)])
-_HEXADECIMAL_PATTERN = r"^(?:0x|\{)?(?:[0-9a-f]{2}-?){16,}\}?$"
+_UUID_PATTERN = r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_HEXADECIMAL_PATTERN = r"^(?:0x|\{)?(?:" + _UUID_PATTERN + r"|(?:[0-9a-f]{2}){16,})\}?$"
 
 
 def mix_hashes(hashes: Array, values: Array) -> Array:
