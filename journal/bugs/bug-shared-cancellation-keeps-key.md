@@ -1,4 +1,4 @@
-# A cancelled requester's idempotency key was bound again after a rollback
+# A cancelled requester's idempotency key is bound again after a rollback
 
 **Found by** an independent tester (a model).
 
@@ -8,9 +8,12 @@ one's key then got `idempotency_conflict`.
 **Cause.** The repair copied the document first, which removed the pending request with its key groups. A request that a commit's proof
 decided never applied its recovered cancellations either.
 
-**Fix.** The repair copies cancellations before releases, in the order in which they happened, and each frees its analyst's keys at once.
+**Still open.** A first fix copied cancellations before releases, and each freed its analyst's keys at once. A second tester (a model) then
+cancelled a request and sent it again with the same key. After a rollback and a rotation, a retry with that key got another document and a
+second charge. No site records the key of the second request, so the repair cannot distinguish the two histories. A refusal is the lesser
+harm, so that fix is reverted.
 
-**Cost.** A key that was cancelled and then sent again is free too, like any key that the lost entries had bound. No site knows which key
-the second request had, so keeping it would break the 204's promise for an analyst who used another.
+**Not tried.** Freeing the key unless the lost commit names its analyst as the payer would miss a second request that joined another payer's.
 
-**Test.** `test_key_stays_free_if_the_release_continued_for_another_requester`
+**Tests.** `test_key_that_was_cancelled_and_sent_again_is_charged_once`, and the strict xfail
+`test_key_stays_free_if_the_release_continued_for_another_requester`

@@ -166,9 +166,10 @@ class HonestCoordinator(DirectGroup):
                 len(self.log).to_bytes(16),
                 genesis,
                 lambda job: self.tasks.append(lambda: run_assembly(job)),
-                int,
+                lambda: self.unix_time_ms,
             )
 
+        self.unix_time_ms = 0
         super().__init__(create_application)
         self.sites = {name: HonestSite(name, "10", unit) for name in SITE_NAMES}
         for site in self.sites.values():

@@ -165,6 +165,24 @@ def test_unknown_release_waits_for_an_invited_site_after_any_rollback(
     assert coordinator.submit(command).refusal.code == "not_found"
 
 
+@pytest.mark.parametrize("is_expired_in_copy", [False, True])
+def test_expired_invitation_is_awaited_only_if_lost_entries_can_have_used_it(
+    coordinator, is_expired_in_copy
+):
+    expires_ms = 60_000
+    coordinator.apply_command(commands.InviteSite("site-x", b"authority", b"hash", expires_ms))
+    disks = coordinator.copy_disks()
+    coordinator.unix_time_ms = expires_ms + 1
+    publish_documents(coordinator, [FIRST])
+    disks = coordinator.copy_disks() if is_expired_in_copy else disks
+    publish_documents(coordinator, [SECOND])
+    coordinator.boot_from_disks(disks)
+    finish_repair(coordinator)
+    assert coordinator.machine.state.epoch
+    refusal = coordinator.submit(commands.CancelRelease(ADMINISTRATOR, bytes(32))).refusal
+    assert refusal.code == ("not_found" if is_expired_in_copy else "unavailable")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no party names the later site")
 def test_release_of_a_site_that_was_invited_after_the_backup_is_not_denied(coordinator):
     documents = lose_second_dataset(coordinator, (ABSENT_SITE,))

@@ -30,10 +30,11 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
     state.rollback_id = hash_fields("rollback", state.fence_id)
     state.analyst_sessions.clear()  # As in `record_cold_start`.
     state.skipped_sites = []
+    check = state.get_open_check()
     if state.rules_version >= 3:  # On old disks, `time_ms` has advanced since the boot.
-        await_invited_sites(state)
+        await_invited_sites(state, check.lost_since_ms if check else 0)
     close_datasets(state, site_epoch)
-    if (check := state.get_open_check()) is not None:
+    if check is not None:
         check.has_rollback_id = True
     if state.rollback is not None:
         state.rollback.needs_id = False

@@ -338,6 +338,7 @@ class ColdStart(msgspec.Struct, forbid_unknown_fields=True):
     unchecked_sites: list[str]
     skipped_ranges: list[tuple[int, int]] = []  # Only in checkpoints of version 0.6.0.
     has_rollback_id: bool = False  # A new `rollback_id` covers whatever this log has lost.
+    lost_since_ms: Since8[int] = 0  # No lost entry has an earlier `time_ms`.
 
 
 class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):

@@ -93,7 +93,6 @@ class ReleaseCopier:
             copies = [copy for copy in copies if not is_replaced(copy.lost.attempts)]
             yield from self._log_groups({key: copies})
         self._run.failed_sites |= reader.truncated_sites
-        yield from self._log_lost_commits()
         for old_id, new_id in reader.successors.release_ids.items():
             request = self._state.requests.get(old_id)
             if request is not None and request.delivery.successor_id:
@@ -104,7 +103,7 @@ class ReleaseCopier:
                     "its analyst needs the latter id"
                 )
 
-    def _log_lost_commits(self) -> Task[None]:
+    def log_lost_commits(self) -> Task[None]:
         """A refusal from before such a commit would report a paid release as free."""
         if self._state.rules_version < 3:
             return

@@ -178,9 +178,10 @@ class RepairScheduler:
         sites = sorted(requested_sites.union(self._due_sites).intersection(ready_sites))
         try:
             yield from copy_datasets(run, sites)
-            yield from copy_cancellations(run, sites)  # A release's commits follow those.
             copier = ReleaseCopier(run, is_requested=bool(requests))
             yield from copier.copy_releases(sites, ready_sites)
+            yield from copy_cancellations(run, sites)  # A copied document keeps its keys.
+            yield from copier.log_lost_commits()
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
             failures = copier.list_changed_failures()
             if not set(finished_sites).isdisjoint(self._due_sites):

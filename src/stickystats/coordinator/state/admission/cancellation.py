@@ -115,9 +115,7 @@ class Cancellations:
                 return  # The request was admitted or decided since the epoch.
             with self._queue.update_request(request):
                 self._defer_cancellations(request, [analyst])
-                self._release_keys(request, [analyst])  # Also if another requester publishes it.
-            self._cancel_earlier_request(release_id, analyst, is_administrator=False)
-            return
+            return  # Its keys stay bound, because lost entries can have sent them again.
         release = self._archive.get_release(release_id) or RefusedRelease(aborted_refusal)
         if isinstance(release, RefusedRelease) and release.is_retryable:
             requesters = tuple(dict.fromkeys([*release.requesters, analyst]))

@@ -104,7 +104,7 @@ def remove_site(
         site.authority, site.is_authority_lost = b"", False
 
 
-def await_invited_sites(state: CoordinatorState, lost_since_ms: int = 0) -> None:
+def await_invited_sites(state: CoordinatorState, lost_since_ms: int) -> None:
     """Lost entries can have used any invitation that had not expired at `lost_since_ms`."""
     for name, invitation in state.invitations.items():
         if not invitation.is_used and invitation.expires_ms > lost_since_ms:
