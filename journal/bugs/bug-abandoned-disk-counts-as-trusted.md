@@ -7,7 +7,7 @@
 **Cause.** B was trusted. A witness of 0.7.0 has no anchor, and accepted any later disk. And a restored directory has witnesses of its own.
 
 **Fix.** Without a known boot id, the witness must equal one of the disk's last two states, since it lags by at most one batch. A leader whose directory was
-restored, with no override since, reports full support only after a commit.
+restored, with no override since, reported full support only after a commit. [Every leader now does](bug-abandoned-override-has-a-majority.md).
 
 **Rejected.** Refusing only a gap in terms: it misses a lost history with later ordinary terms. Marking such trust as weaker: it needs a new
 acknowledgement, and the next witness write would anchor the wrong disk.
@@ -16,5 +16,4 @@ acknowledgement, and the next witness write would anchor the wrong disk.
 
 **Cost.** A replica that missed a restore halts its group if a peer reboots before it returns.
 
-**Left.** An abandoned restore that had an override, or whose leader's disk was emptied, looks like an override that bypassed A, if a replica starts with its own
-witness. If no current replica is trusted, any trusted leader wins.
+**Left.** If no current replica is trusted, any trusted leader wins.

@@ -9,8 +9,8 @@ election and replaced the confirmed changes of rebooted peers. Two overrides wit
 
 **Fix.** Each leader already logs its random boot nonce. `consensus/lineage.py` keeps those by index, and an append, a state transfer and the witness
 compare the latest one. One rule replaces the term gap in `resolve_conflict`: a recovering replica discards committed entries if a majority or a
-trusted replica stores the leader's history, and a trusted replica if both do. This also ends the [halt after an override and one
-reboot](bug-override-then-reboot-halts-group.md).
+trusted replica stores the leader's history, and a trusted replica if both do. The second half was
+[later replaced by a commit](bug-abandoned-override-has-a-majority.md).
 
 **Rejected.**
 

@@ -499,8 +499,9 @@ def start_replica_a_after_override_and_reboot(rebooted_names):
     return cluster
 
 
-def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
-    cluster = start_replica_a_after_override_and_reboot("bc")
+@pytest.mark.parametrize("rebooted_names", ["b", "c", "bc"])
+def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty(rebooted_names):
+    cluster = start_replica_a_after_override_and_reboot(rebooted_names)
     conflicts = [node.raft.history.describe_conflict() for node in cluster.nodes.values()]
     assert "override or a restore without a, start a with an empty data directory" in conflicts[0]
     assert conflicts[1:] == [None, None]
@@ -511,22 +512,14 @@ def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty():
         assert node.replica.application.get_commands()[-3:] == [b"new3", b"new4", b"last0"]
 
 
-@pytest.mark.parametrize(
-    "rebooted_names",
-    [
-        "b",
-        "c",
-        pytest.param(
-            "bc",
-            marks=pytest.mark.xfail(strict=True, reason="no trusted replica has the new history"),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, reason="an abandoned override has the same disks and witnesses")
+@pytest.mark.parametrize("rebooted_names", ["b", "c", "bc"])
 def test_replica_that_missed_an_override_rejoins_after_a_reboot(rebooted_names):
     cluster = start_replica_a_after_override_and_reboot(rebooted_names)
     assert cluster.nodes["a"].replica.application.get_commands()[-1] == b"new4"
 
 
+@pytest.mark.xfail(strict=True, reason="an abandoned override has the same disks and witnesses")
 def test_replica_that_missed_an_override_rejoins_a_group_that_has_not_raised_its_version():
     cluster = override_without_replica_a(max_protocol_version=7)
     cluster.settings = replace(cluster.settings, max_protocol_version=8)
@@ -586,11 +579,30 @@ def remove_anchor(witness):
     return witness[:-20]
 
 
-def abandon_restore_with_own_witnesses():
-    """Return a group on its original disks, and the disks and witnesses of its restore."""
+def override_quorum(cluster):
+    for name, files in copy_disks(cluster).items():
+        mount_disk(cluster, name, files)
+    for name in cluster.nodes:
+        cluster.start(name, overrides_quorum=True)
+    cluster.settle()
+
+
+def empty_disk_of_replica_b(cluster):
+    mount_disk(cluster, "b", Files())
+    cluster.start("b")
+    cluster.settle()
+
+
+def abandon_restore_with_own_witnesses(inject_fault=None):
+    """Return a group on its original disks, and the disks and witnesses of its restore.
+
+    `inject_fault` is called with the restored group, before its last commits.
+    """
     cluster, early_disks, original_disks = create_lost_history(0, 0, 1)
     history = list(cluster.history)
     roll_back_group(cluster, early_disks, 10, is_backup=True)
+    if inject_fault:
+        inject_fault(cluster)
     commit_commands(cluster, b"abandoned", 5)
     late_disks = copy_disks(cluster)
     witnesses = {name: node.disk.witness for name, node in cluster.nodes.items()}
@@ -636,13 +648,21 @@ def test_replica_keeps_its_entries_if_both_peers_have_disks_of_an_abandoned_rest
     assert_replica_a_keeps_its_entries(cluster)
 
 
-def test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned_restore():
-    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses()
+@pytest.mark.parametrize("inject_fault", [None, override_quorum, empty_disk_of_replica_b])
+@pytest.mark.parametrize("disk_kind", ["current", "empty", "abandoned"])
+def test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned_restore(
+    inject_fault, disk_kind
+):
+    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses(inject_fault)
     mount_abandoned_disk("b", witnesses["b"])
-    mount_disk(cluster, "c", cluster.nodes["c"].disk.copy_files())
+    if disk_kind == "abandoned":
+        mount_abandoned_disk("c", None)
+    else:
+        mount_disk(cluster, "c", Files() if disk_kind == "empty" else copy_disks(cluster)["c"])
     cluster.run_for(5000)
     for name in "bc":
         cluster.start(name)
+    assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, True, False]
     assert_replica_a_keeps_its_entries(cluster)
 
 

@@ -5,7 +5,6 @@ commit. A backup forgets the terms that followed it, and a disk that has them ca
 """
 
 import logging
-from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.errors import DivergedState
@@ -43,7 +42,6 @@ class HistoryGuard:
     def __init__(self, raft: "Raft") -> None:
         self._raft = raft
         self.restore: Restore | None = None  # Until an entry after the backup is committed.
-        self.get_restored_term: Callable[[], int | None] = lambda: None  # See `is_from_restore`.
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
         self._confirmed_term = 0  # The latest in which a rejected leader has proved a commit.
         self._support_level = 0  # Of the leader that this replica follows.
@@ -95,15 +93,6 @@ class HistoryGuard:
                 f"the leader's entry {restore.last_index + 1} is from before the restore"
             )
 
-    def is_from_restore(self) -> bool:
-        """† Return whether the history's latest term gap is a restore. Only a commit supports it.
-
-        Counterexample: a restore has witnesses of its own. The group returns to its original disks
-        and commits x. B starts from the restore, C reboots and copies B, and A discards x.
-        """
-        first_term = self.get_restored_term()
-        return first_term is not None and self._raft.term - first_term <= MIN_TERM_GAP
-
     def check_abandoned_term(self, sender: str, message: Append) -> bool:
         """Return whether this replica's term must not depose `sender`, whose term is lower.
 
@@ -138,13 +127,13 @@ class HistoryGuard:
         return FULL_SUPPORT_LEVEL if message.term == self._confirmed_term else 1
 
     def _is_superseded(self, support_level: int) -> bool:
-        """† An untrusted replica yields to a majority or a trusted replica; a trusted one to both.
+        """† A trusted replica requires the leader's commit, and an untrusted one support level 1.
 
-        Counterexample without either: old copies of every disk are mounted, the group commits x,
+        Counterexample for level 0: old copies of every disk are mounted, the group commits x,
         and reboots. A starts with its disk from before, and its longer log wins the election.
 
-        Counterexample for a majority alone: a group is restored, and then returns to its original
-        disks and commits x. B and C start with their disks of the restored group.
+        Counterexample for level 1: a group returns to its disks from before an override, and
+        commits x. B and C start with their later disks, B with that disk's witness. A discards x.
         """
         return support_level >= (FULL_SUPPORT_LEVEL if self._raft.is_trusted else 1)
 

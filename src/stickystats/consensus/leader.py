@@ -140,14 +140,17 @@ class Leader:
             raft.commit_index = index
 
     def get_support_level(self) -> int:
-        """Count these facts: a majority stores this term's first entry; a trusted replica does."""
+        """Return how far this term's first entry has been replicated.
+
+        The level is `FULL_SUPPORT_LEVEL` once it is committed, 1 while a majority or a trusted
+        replica stores it, and otherwise 0.
+        """
         raft, first_index = self._raft, self.first_index
         if raft.commit_index >= first_index:
             return FULL_SUPPORT_LEVEL
         holders = {name: it for name, it in self.progress.items() if it.match_index >= first_index}
         has_majority = raft.quorum.is_reached(dict.fromkeys((raft.name, *holders), True))
-        level = has_majority + (raft.is_trusted or any(it.is_trusted for it in holders.values()))
-        return min(level, 1) if raft.history.is_from_restore() else level
+        return int(has_majority or raft.is_trusted or any(it.is_trusted for it in holders.values()))
 
     def _is_copy_deferred(self, progress: Progress) -> bool:
         """† Without support, an empty follower gets no entry until every other follower has them.

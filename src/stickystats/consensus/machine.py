@@ -41,10 +41,6 @@ class Machine:
         elif isinstance(entry.payload, Boot):
             self.nonces[entry.payload.replica] = entry.payload.nonce
 
-    def find_term_after(self, index: int) -> int | None:
-        """Return the earliest listed term that starts after `index`."""
-        return next((term for start_index, term in self._term_starts if start_index > index), None)
-
     def create_checkpoint(self, origin_names: frozenset[str]) -> Checkpoint:
         return Checkpoint(
             self.applied_index,

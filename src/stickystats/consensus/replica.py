@@ -121,10 +121,6 @@ class Replica(Generic[A]):
             self.provenance.restore_checkpoint(recovery.checkpoint)
             if (index := recovery.checkpoint.index) == restored_index:
                 self.raft.history.record_restore(index, recovery.checkpoint.term, unix_time_us)
-        if restored_index is not None:
-            self.raft.history.get_restored_term = lambda: (
-                self.machine.find_term_after(restored_index) or self.term
-            )
         self.checkpoints = Checkpoints(
             self.raft, self.machine, self._overlay, disk, self.provenance
         )
