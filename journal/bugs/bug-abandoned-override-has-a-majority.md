@@ -14,6 +14,7 @@ the leader's directory. An override adds a later gap, and an emptied directory h
 directly from the test cluster, passed 4 of the 6 failing cases, and resumed after a real override. It lost data in the 2 where C also has a disk of the
 abandoned history. C then discards nothing, and B and C are exactly as after a real override and a reboot of C, so no fact that they record can help.
 
-**Test.** `test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned_restore` in `tests/consensus/test_history.py`.
+**Test.** `test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned_restore` in `tests/consensus/test_history.py`. In one run
+each on processes, with an abandoned override, A set its files aside before the fix and kept them after it.
 
 **Cost.** The [halt after an override and one reboot](bug-override-then-reboot-halts-group.md) is open again.

@@ -15,4 +15,5 @@ simulator showed in 22 of about 55,000 seeds. But it lost confirmed changes, [in
 **Rejected.** Asking whether the other history has a boot of A after the fork. That misses an abandoned override too.
 
 **Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_names_itself_*`, and the expected failures
-`test_replica_that_missed_an_override_rejoins_*`.
+`test_replica_that_missed_an_override_rejoins_*`. Seed 118 of the simulator's `swarm` shows the halt, and is an expected failure in
+`tests/simulation/test_simulation.py`.
