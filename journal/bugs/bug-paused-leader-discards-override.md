@@ -7,7 +7,7 @@
 **Cause.** They took two appends five election timeouts apart as proof of A's quorum. A pause extends a leader's quorum deadline, and delays the reading of an append.
 
 **Fix.** `QuorumRequest` carries the replica's boot nonce and term, and the leader answers it after a quorum has confirmed a later round. The timeout is
-deleted, and so is the withholding of pre-votes during it.
+deleted. Pre-votes are still dropped while the proof is pending: without that, one that arrived in the first round trip spread the term.
 
 **Rejected.** The confirmed round number in each append: two delayed appends from before the override would pass. A `ReadRequest`: it counts its sender as a voter.
 

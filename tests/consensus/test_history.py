@@ -388,12 +388,16 @@ def test_term_of_an_abandoned_restore_does_not_reach_a_starting_group():
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("sync_ms", [2, 400])
-def test_term_of_an_abandoned_restore_does_not_reach_a_running_group(seed, sync_ms):
+@pytest.mark.parametrize("delay_ms", [1, 3, 1000])
+def test_term_of_an_abandoned_restore_does_not_reach_a_running_group(seed, sync_ms, delay_ms):
     cluster, late_disks = abandon_restore(seed)
     name = max(set(cluster.nodes) - {cluster.get_leader()})
     mount_disk(cluster, name, late_disks[name])
     cluster.nodes[name].sync_ms = (sync_ms / 2, sync_ms)
     cluster.start(name)
+    cluster.run_for(delay_ms)
+    [other_name] = set(cluster.nodes) - {name, cluster.get_leader()}
+    cluster.call(other_name, lambda replica: replica.raft.election.start_pre_vote())
     cluster.run_for(60_000)
     cluster.settle()
     assert all(node.replica.term < MIN_TERM_GAP for node in cluster.nodes.values())
@@ -664,6 +668,20 @@ def test_replica_keeps_its_entries_if_a_rebooted_peer_copies_a_trusted_abandoned
         cluster.start(name)
     assert [node.replica.is_trusted for node in cluster.nodes.values()] == [True, True, False]
     assert_replica_a_keeps_its_entries(cluster)
+
+
+@pytest.mark.parametrize("names", ["abc", "acb", "bac", "bca", "cab", "cba"])
+def test_replica_keeps_its_entries_if_a_copy_of_an_abandoned_restore_leads(names):
+    current_name, abandoned_name, rebooted_name = names
+    cluster, mount_abandoned_disk, witnesses = abandon_restore_with_own_witnesses()
+    mount_abandoned_disk(abandoned_name, witnesses[abandoned_name])
+    mount_disk(cluster, rebooted_name, copy_disks(cluster)[rebooted_name])
+    cluster.run_for(5000)
+    cluster.start(rebooted_name)
+    for _ in range(3):
+        cluster.restart(abandoned_name)
+        cluster.run_for(30_000)
+        assert cluster.nodes[current_name].disk.set_aside_count == 0
 
 
 @pytest.mark.xfail(strict=True, reason="a recovering replica yields to any trusted leader")

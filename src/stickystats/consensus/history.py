@@ -45,6 +45,7 @@ class HistoryGuard:
         self.rejected_terms: dict[str, int] = {}  # By replica that led with another history.
         self._confirmed_term = 0  # The latest in which a rejected leader has proved a commit.
         self._support_level = 0  # Of the leader that this replica follows.
+        self._proof_deadline_ms = raft.now_ms  # See `is_term_withheld`.
 
     def record_restore(self, index: int, term: int, unix_time_us: int) -> None:
         """Call this at boot. A stored commit index above `index` means that the restore ended."""
@@ -103,7 +104,13 @@ class HistoryGuard:
         if raft.is_trusted or not has_term_gap or not isinstance(message, LineageAppend):
             return False
         raft.outbox.append((sender, QuorumRequest(message.term, raft.boot.nonce, raft.term)))
+        self._proof_deadline_ms = raft.now_ms + raft.settings.election_timeout_ms
         return True
+
+    def is_term_withheld(self, peer_term: int) -> bool:
+        """Return whether to drop a pre-vote, whose reply would spread the term before the proof."""
+        raft = self._raft
+        return raft.now_ms < self._proof_deadline_ms and raft.term - peer_term > MIN_TERM_GAP
 
     def receive_quorum_proof(self, proof: QuorumProof) -> None:
         """† An untrusted replica forgets its term only for a quorum that formed after its boot.

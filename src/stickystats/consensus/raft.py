@@ -173,7 +173,7 @@ class Raft:
                 self.leader.answer_quorum_request(sender, message)
             case QuorumProof():
                 self.history.receive_quorum_proof(message)
-            case PreVoteRequest():
+            case PreVoteRequest() if not self.history.is_term_withheld(message.term):
                 self.election.receive_pre_vote_request(sender, message)
             case PreVoteReply():
                 self.election.receive_pre_vote_reply(sender, message)
