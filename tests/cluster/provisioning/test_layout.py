@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.provisioning import ports as port_allocation
 from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.cluster.provisioning.ports import PORT_RANGE, allocate_ports
 from stickystats.demo.synthetic import SCHEMA_PATH
@@ -116,4 +117,11 @@ def test_concurrent_port_allocations_are_disjoint():
         ports = [port for block in executor.map(allocate_ports, [20] * 16) for port in block]
     assert len(set(ports)) == 320
     assert all(port in PORT_RANGE for port in ports)
-    assert 10_080 not in PORT_RANGE  # Browsers refuse to open a console there.
+
+
+def test_port_that_browsers_block_is_not_allocated(monkeypatch, tmp_path):
+    (cursor_path := tmp_path / "cursor").write_bytes((79).to_bytes(4, "little"))
+    monkeypatch.setattr(port_allocation, "Path", lambda _: cursor_path)
+    monkeypatch.setattr(port_allocation, "can_bind", lambda *_: True)
+    monkeypatch.setattr(port_allocation, "get_excluded_ports", lambda: range(0))
+    assert allocate_ports(2) == [10_079, 10_081]

@@ -6,7 +6,8 @@ import random
 import socket
 from pathlib import Path
 
-PORT_RANGE = range(10_081, 32_768)  # Browsers block 10080, and no higher port.
+PORT_RANGE = range(10_000, 32_768)  # The cursor is an index that other versions share.
+BROWSER_BLOCKED_PORT = 10_080
 MIN_SPARE_PORT_COUNT = 4000
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
@@ -29,7 +30,7 @@ def allocate_ports(count: int) -> list[int]:
                 os.pwrite(descriptor, (index % len(PORT_RANGE)).to_bytes(4, "little"), 0)
                 return ports
             port = PORT_RANGE[index % len(PORT_RANGE)]
-            if port not in excluded_ports and can_bind("", port):
+            if port != BROWSER_BLOCKED_PORT and port not in excluded_ports and can_bind("", port):
                 ports.append(port)
     raise ValueError(
         f"fewer than {count} ports are free in {PORT_RANGE.start}..{PORT_RANGE.stop - 1}"
