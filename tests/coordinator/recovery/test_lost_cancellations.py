@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import is_outcome_unknown
-from stickystats.protocol.messages import Prepare
+from stickystats.protocol.messages import Commit, Prepare
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, FIRST, SECOND, add_pending_request
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, create_admit_command
@@ -213,3 +213,19 @@ def test_position_from_a_call_confirms_no_cancellation(coordinator):
         assert not coordinator.application.is_sequence_logged(SITE_NAMES, log_sequence)
     finish_repair(coordinator)
     assert coordinator.application.is_sequence_logged(SITE_NAMES, log_sequence)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing clears `has_lost_commit`")
+def test_lost_commit_that_a_late_site_denies_has_an_outcome(coordinator):
+    release_id = add_pending_request(coordinator, "ada")
+    disks = coordinator.copy_disks()
+    cancel_release(coordinator, "ada", release_id)
+    finish_repair(coordinator)
+    with coordinator.withhold_calls(Commit, ABSENT_SITE):
+        coordinator.submit(create_admit_command("ada", [FIRST]))
+        coordinator.settle_messages()
+    coordinator.boot_from_disks(disks, True, ABSENT_SITE, is_cold_start=False)
+    finish_repair(coordinator, ABSENT_SITE)
+    finish_repair(coordinator)
+    release = coordinator.machine.get_release(release_id)
+    assert get_quota_charges(coordinator, "ada") == ["0"] or not is_outcome_unknown(release)
