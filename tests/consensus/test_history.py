@@ -147,14 +147,18 @@ def test_disk_with_the_terms_of_the_group_is_replaced_although_it_leads(seed, ke
         assert node.replica.application.get_commands()[10:] == [b"new0", b"new1", b"last0"]
 
 
-def reboot_group_with_old_disk(seed, lost_count, new_count):
-    cluster, late_disks = reuse_terms(seed, lost_count, new_count)
-    for name, files in (copy_disks(cluster) | {"c": late_disks["c"]}).items():
+def reboot_with_disks(cluster, disks):
+    for name, files in disks.items():
         mount_disk(cluster, name, files)
     for name in cluster.nodes:
         cluster.start(name)
     cluster.run_for(30_000)
     return cluster
+
+
+def reboot_group_with_old_disk(seed, lost_count, new_count):
+    cluster, late_disks = reuse_terms(seed, lost_count, new_count)
+    return reboot_with_disks(cluster, copy_disks(cluster) | {"c": late_disks["c"]})
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -178,13 +182,8 @@ def test_rebooted_majority_keeps_its_entries_for_a_longer_lost_history(seed):
 def start_with_lost_history_and_incomplete_disk(seed, select_disk):
     """Reboot "a", and start "c" with a longer lost history and "b" with `select_disk(early)`."""
     cluster, early_disks, late_disks = create_histories_with_equal_terms(seed, 30, 2)
-    disks = (copy_disks(cluster)["a"], select_disk(early_disks), late_disks["c"])
-    for name, files in zip("abc", disks, strict=True):
-        mount_disk(cluster, name, files)
-    for name in cluster.nodes:
-        cluster.start(name)
-    cluster.run_for(30_000)
-    return cluster
+    disks = {"a": copy_disks(cluster)["a"], "b": select_disk(early_disks), "c": late_disks["c"]}
+    return reboot_with_disks(cluster, disks)
 
 
 @pytest.mark.parametrize("seed", range(3))
