@@ -12,6 +12,7 @@ from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import PROBE_QUERIES, create_roster
 from tests.simulation.model import AttemptModel, Model
 from tests.simulation.quota_model import get_quota_bounds
+from tests.simulation.runner import run_seeds
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.site_model import SiteModel
 
@@ -149,3 +150,9 @@ def test_published_draw_has_exactly_one_payer(has_first_ended):
     model.record_published_payers(model.attempts[2])
     model.check_charges(SITE, model.attempts[2].get_draws(SITE))
     assert_only_payer(model, "dee" if has_first_ended else "ben")
+
+
+@pytest.mark.xfail(strict=True, reason="not traced: an abandonment, drops and a site's rollback")
+@pytest.mark.parametrize("seed", [66003102, 66008577])
+def test_quota_is_exact_after_an_abandonment_and_a_site_rollback(seed):
+    assert not run_seeds([seed], "outages_with_restore")[1]

@@ -1,7 +1,10 @@
 """A repair reads the audit events since the restored state, and the others only if it must."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from stickystats.coordinator.recovery.repair.commits import CommitReader
 from stickystats.protocol import repair_messages
 from stickystats.site.commit.repair_queries import HistoryReader
 from tests.coordinator.recovery.test_dropped_doubts import DROPPED_SITE, drop_site
@@ -106,3 +109,14 @@ def test_site_without_the_position_lists_its_whole_trail(coordinator, listed_eve
     finish_repair(coordinator)
     assert next(iter(documents)) in {event.release_id for event in listed_events}
     assert_recovered(coordinator, documents)
+
+
+def test_positions_that_advance_during_a_run_skip_no_more_events(coordinator):
+    publish_queries(coordinator, range(1, 4))
+    run = Mock(machine=coordinator.machine)
+    run.services.get_link.return_value.protocol_version = 8
+    site = coordinator.machine.state.sites[name := SITE_NAMES[0]]
+    reader, position = CommitReader(run, skips_archived_events=True), site.archived_position
+    publish_queries(coordinator, range(4, 10))
+    assert site.archived_position != position
+    assert reader._get_skipped_position(name) == position

@@ -83,8 +83,11 @@ class _SiteIndex:
 class CommitReader:
     def __init__(self, run: RepairRun, skips_archived_events: bool) -> None:
         self._run = run
-        self._skips_archived_events = skips_archived_events
         self._state, self._archive = run.machine.state, run.machine.archive
+        # Both advance during a run, and only those of one instant describe each other.
+        sites = self._state.sites if skips_archived_events else {}
+        self._skipped_positions = {name: site.archived_position for name, site in sites.items()}
+        self._last_skipped_attempt = self._state.last_archived_attempt if sites else 0
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
         self._saved_ids: set[bytes] = set()  # A cache, since the sites list mostly the same ids.
@@ -127,10 +130,10 @@ class CommitReader:
                     item for item in page.events if item.supersedes or item.release_id in lost_ids
                 ]
                 event_counts[site] += len(events)
-                self.needs_archived_events |= self._skips_archived_events and any(
-                    item.kind != "vote" and item.attempt <= self._state.last_archived_attempt
+                self.needs_archived_events |= any(
+                    item.kind != "vote" and item.attempt <= self._last_skipped_attempt
                     for item in events
-                    if item.release_id in lost_ids and self._state.last_archived_attempt
+                    if item.release_id in lost_ids and self._last_skipped_attempt
                 )
                 for event in events:
                     self.successors.add_event(site, event, event.release_id in lost_ids)
@@ -164,8 +167,7 @@ class CommitReader:
 
     def _get_skipped_position(self, site: str) -> Position | None:
         is_supported = self._run.services.get_link(site).protocol_version >= 8
-        can_skip = self._skips_archived_events and is_supported
-        return self._state.sites[site].archived_position if can_skip else None
+        return self._skipped_positions.get(site) if is_supported else None
 
     def _select_lost_ids(self, pages: Iterable[recovery.CommitPage]) -> set[bytes]:
         """Look the ids up in the order of the pages, which is nearly that of their records."""
