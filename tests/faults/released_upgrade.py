@@ -79,9 +79,9 @@ class ReleasedUpgrade:
         self.upgraded_names: set[str] = set()
         self._coordinator_upgrade_s = math.inf
 
-    def run_old_command(self, *arguments) -> None:
+    def run_old_command(self, *arguments) -> str:
         command = [self._old_interpreter, "-P", "-m", "stickystats", *map(str, arguments)]
-        subprocess.run(command, check=True, capture_output=True, text=True)
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
     def get_node_command(self, config_path: Path, overrides_quorum: bool = False) -> list:
         executable, *arguments = get_node_command(config_path, overrides_quorum)

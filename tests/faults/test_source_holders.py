@@ -78,6 +78,23 @@ def test_replicas_of_one_host_must_see_the_same_source(create_network, tmp_path,
     assert publish_snapshot(network.directory / SITE, "people", "s1", [source]).source_hosts
 
 
+# Not strict, since another leader would see the change.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="source reports are by host")
+def test_change_is_refused_if_a_replica_of_the_host_has_lost_its_mount(
+    create_network, tmp_path, export_directory
+):
+    options = {"schema_path": ages.write_schema(tmp_path), "budget": ages.BUDGET}
+    network = create_network(site_count=1, coordinator_count=1, **options)
+    paths = {name: tmp_path / name / "rows.csv" for name in network.get_names(SITE)}
+    for path in [*paths.values(), source := export_directory / "rows.csv"]:
+        ages.write_rows(path, 10)
+    publish_snapshot(network.directory / SITE, "people", "s1", [source])
+    paths.pop(network.get_leader(SITE)).unlink()
+    for path in paths.values():
+        ages.write_rows(path, 11)
+    assert network.request_release([ages.create_new_count()]).status == 409
+
+
 @pytest.mark.parametrize("holder_count", [1, 2, 3])
 def test_no_release_is_served_while_the_source_is_changed(
     create_network, tmp_path, export_directory, holder_count

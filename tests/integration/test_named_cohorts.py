@@ -246,3 +246,11 @@ def test_backup_has_the_versions_that_precede_it(tmp_path):
             assert [item.digest for item in client.cohorts.search()] == [expected_version["digest"]]
             release = client.count("clinical", saved_cohort="kept", **EXACT)
         assert release.pooled.estimate == count_new_users(network, "prior_days >= 365")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site records saved cohorts")
+def test_version_number_has_one_meaning_across_a_restore(tmp_path):
+    with start_clinical_network(tmp_path) as network:
+        with restore_coordinator_on_exit(network, tmp_path):
+            lost_version = save_cohort(network, "users").json()["version"]
+        assert save_cohort(network, "users", NEW_USERS).json()["version"] != lost_version

@@ -90,3 +90,24 @@ def test_commands_in_a_restored_copy_spare_an_original_with_renewed_certificates
         assert "still connected" in run_command(*arguments, check=False).stderr
     network.start_all()
     assert ages.request_new_counts(network) == EXPECTED_COUNTS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site that is down looks lost")
+def test_restored_copy_spares_a_site_that_is_down(network, tmp_path):
+    copy = tmp_path / "copy"
+    run_backup_command(tmp_path, "create", network.directory / "site-01", tmp_path / "backup")
+    run_backup_command(tmp_path, "restore", tmp_path / "backup", copy, "--yes")
+    move_replicas(copy)
+    network.stop_node(*network.get_names("site-01"))
+    network.stop_node("coordinator-r1")
+    network.start_node("coordinator-r1")
+    run_command("cluster", "up", copy, check=False)
+    stop_cluster(copy)
+    run_command("cluster", "up", network.directory / "site-01", "--host", "127.0.0.1")
+    count = ages.create_new_count()
+
+    def is_revoked():
+        return "is revoked" in "".join(network.read_log("site-01-r1"))
+
+    wait_until(lambda: is_revoked() or network.request_release([count], wait_s=1).status == 200)
+    assert not is_revoked()

@@ -1,5 +1,7 @@
 """Single sign-on after the restore of a coordinator's backup."""
 
+import pytest
+
 from tests.support.api import build_count, check_problem
 from tests.support.identity_provider import require_provider, start_provider
 from tests.support.network import run_command, wait_until
@@ -30,3 +32,19 @@ def test_restore_ends_sessions_and_keeps_revocations_and_charges(create_network,
         assert "revoked the access" in provider.request_session("revoked").json()["detail"]
         response = network.request_release([build_count(2)], token=provider.open_session("late"))
         check_problem(response, 409, "quota_exceeded")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites record only account names")
+def test_renamed_user_stays_revoked_if_a_restore_loses_the_account(create_network, tmp_path):
+    require_provider()
+    network = create_network(site_count=1, replica_count=1, coordinator_count=1)
+    network.publish_all()
+    client = network.create_client()
+    with start_provider(tmp_path, network) as provider:
+        provider.enable_sign_on()
+        with restore_coordinator_on_exit(network, tmp_path):
+            provider.open_session(provider.set_user("subject", "first"))
+            client.revoke_token("first")
+        wait_until(lambda: client.get_dataset("patients").snapshot)
+        provider.enable_sign_on()
+        assert provider.request_session(provider.set_user("subject", "second")).status != 200

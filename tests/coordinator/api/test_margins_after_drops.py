@@ -164,6 +164,18 @@ def test_repeat_keeps_its_mixed_costs_without_a_record_of_them(log, key, monkeyp
     test_repeat_keeps_its_mixed_costs_after_a_draw_at_the_other_cost(log, key, is_saved=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search covers 256 combinations")
+def test_repeat_of_nine_statistics_at_two_costs_keeps_its_release(log, monkeypatch):
+    monkeypatch.setattr(Archive, "put_mixed_counts", lambda *_: None)
+    statistics = [{"margin": 30, "where": f"age > {age}"} for age in range(20, 29)]
+    publish_counts(log, *statistics)
+    drop_sites(log)
+    release_id, _ = publish_counts(log, *statistics, ADULTS)
+    publish_counts(log, *[{"rho": COSTS[2], "where": item["where"]} for item in statistics])
+    log.restart_replica()
+    assert log.submit_command(build_command(log, *statistics, ADULTS)).release_id == release_id
+
+
 def test_margin_stays_free_after_a_drop_under_version_0_7_0():
     publish_counts(log := CoordinatorLog(rules_version=2), EVERYBODY)
     drop_sites(log)

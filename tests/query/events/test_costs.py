@@ -85,14 +85,20 @@ def test_bits_of_defined_values_are_limited(monkeypatch):
         check_request(conditions)
 
 
-def test_code_sets_on_the_patients_columns_are_limited():
-    def check_sets(count):
-        terms = [f"if(has_code(history, 'E{index / 10 + 10:.1f}'), 1, 0)" for index in range(count)]
-        check_request([f"{' + '.join(terms)} > 1"])
+def check_score(set_count):
+    terms = [f"if(has_code(history, 'E{index / 10 + 10:.1f}'), 1, 0)" for index in range(set_count)]
+    check_request([f"{' + '.join(terms)} > 1"])
 
-    check_sets(limits.MAX_PATIENT_CODE_SETS)
+
+def test_code_sets_on_the_patients_columns_are_limited():
+    check_score(limits.MAX_PATIENT_CODE_SETS)
     with pytest.raises(TooCostly, match="code sets on the patients'"):
-        check_sets(limits.MAX_PATIENT_CODE_SETS + 1)
+        check_score(limits.MAX_PATIENT_CODE_SETS + 1)
+
+
+@pytest.mark.xfail(strict=True, raises=TooCostly, reason="each set takes one bit of every patient")
+def test_score_that_version_0_7_0_accepted_is_accepted():
+    check_score(200)
 
 
 def test_costly_request_keeps_its_identity_for_a_repeat(monkeypatch):

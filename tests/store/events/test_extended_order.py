@@ -60,6 +60,18 @@ def test_added_columns_follow_the_existing_ones(seed, tmp_path):
             assert set(list_program_reads(outputs, schema)) <= columns | order_columns, text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.7.0 set no rank")
+def test_extension_of_version_0_7_0_keeps_the_selected_events():
+    extension = generate_schema(0)
+    patients, text = generate_patients(extension, 0, 40), f"first(points e {TIED_DATES}).x"
+
+    def select_values(schema):
+        outputs = decode_form(encode_text(text, {}, {}, schema), Graph(schema, VOCABULARY))
+        return [evaluate_outputs(outputs, schema, patient) for patient in patients]
+
+    assert select_values(extension) == select_values(remove_columns(extension, [("points", "n")]))
+
+
 def test_schema_file_cannot_set_a_rank():
     with pytest.raises(InvalidSchema, match="only the coordinator sets"):
         parse_schema("""

@@ -157,6 +157,14 @@ def test_cancelled_request_counts_against_its_analyst_until_it_is_closed(log, mo
     assert log.admit_names(["c"], "ana").refusal is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log names no unsent attempt")
+def test_requests_that_were_cancelled_before_any_vote_block_no_new_one(log):
+    for index in range(open_requests.MAX_OPEN_REQUESTS_PER_ANALYST):
+        release_id = log.admit_names([str(index)], "ana").release_id
+        log.submit_command(commands.CancelRelease("ana", release_id))
+    assert log.admit_names(["new"], "ana").refusal is None
+
+
 def exceed_share(log, analyst):
     """Another analyst's requests lower the share of `analyst` below its use."""
     for name, count in ((analyst, 10), (ADMINISTRATOR, 4)):

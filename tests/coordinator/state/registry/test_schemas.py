@@ -293,3 +293,9 @@ def test_offer_shows_every_change_of_a_schema(coordinator, capsys, extra_lines, 
     [approval] = coordinator.list_approvals("site-a")
     _print_offer(describe_approval(approval))
     assert expected in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a union would lose an order column")
+def test_extension_declares_different_systems_for_two_tables(coordinator):
+    systems = (None, None, "icd10", "atc")
+    test_declaration_keeps_the_order_of_a_union(coordinator, systems, "is_inpatient", 3, None)
