@@ -152,7 +152,6 @@ def test_published_draw_has_exactly_one_payer(has_first_ended):
     assert_only_payer(model, "dee" if has_first_ended else "ben")
 
 
-@pytest.mark.xfail(strict=True, reason="not traced: an abandonment, drops and a site's rollback")
 @pytest.mark.parametrize("seed", [66003102, 66008577])
 def test_quota_is_exact_after_an_abandonment_and_a_site_rollback(seed):
     assert not run_seeds([seed], "outages_with_restore")[1]

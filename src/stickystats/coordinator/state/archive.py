@@ -40,7 +40,7 @@ _RECOVERED_NETWORKS = b"N"
 _EQUAL_ROSTERS, _ROSTER_SIZES, _MIXED_COUNTS = b"E", b"M", b"m"
 _ABORTED_KEYS, _CANCELLATION = b"F", b"x"
 _SOURCE, _PAYERS = b"Y", b"P"
-_REOPENED_PAYER = b"H"
+_REOPENED_PAYER, _ABANDONED = b"H", b"U"
 _ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
 _POOLED_SUFFIX = b"p"
 _ABORTED_MARKER = b"\x02"
@@ -581,6 +581,13 @@ class Archive:
         if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
             fields = astuple(attempt) if attempt.payer else astuple(attempt)[:-2]
             self._records.put(key, encode(_omit_empty_end(*fields)))
+
+    def is_attempt_abandoned(self, number: int) -> bool:
+        return self._records.get(_ABANDONED + number.to_bytes(8)) is not None
+
+    def put_abandoned_attempt(self, number: int) -> None:
+        """It outlasts the settlement: a site's rollback can turn a refund into a commit."""
+        self._records.put(_ABANDONED + number.to_bytes(8), _ABORTED_MARKER)
 
     def _read_record(self, key: bytes) -> bytes:
         record = self._records.get(key)

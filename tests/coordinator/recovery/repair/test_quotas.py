@@ -187,6 +187,28 @@ def test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota(is_
     assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
 
 
+@pytest.mark.parametrize("site_name", SITE_NAMES[:2])
+def test_commit_that_appears_after_the_refund_of_an_abandoned_release_costs_no_quota(site_name):
+    """The site returns to a state from before its refund, and receives the delayed commit."""
+    coordinator = create_pooled_coordinator()
+    with coordinator.withhold_calls(Commit, *SITE_NAMES[:2]) as calls:
+        release_id = admit_count(coordinator, "pooled")
+        coordinator.settle_messages()
+        site, commit = next(item for item in calls if item[0].name == site_name)
+        backup = save_site(site)
+        drop_site(coordinator, (release_id,))
+    finish_repair(coordinator)
+    assert site.get_account() == ("0", "0")
+    assert not coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
+    roll_back_site(site, backup)
+    site.receive(commit)
+    site.flush()
+    restore_site(coordinator, site)
+    request_repair(coordinator)
+    assert coordinator.dataset.accounts[site_name].charged
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+
+
 @pytest.mark.parametrize("uncommitted_sites", [(), SITE_NAMES[:2]])
 def test_second_attempt_of_an_abandoned_release_pays_only_where_it_was_first(uncommitted_sites):
     coordinator = create_pooled_coordinator()

@@ -107,12 +107,17 @@ def record_lost_commits(machine: CoordinatorMachine, command: RecordLostCommits)
 
 
 def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
-    """A dropped site's commit names the payer from before the operator abandoned the release."""
+    """A site's commit names the payer from before the operator abandoned the release.
+
+    An unsettled attempt is also exempt if a drop has refused it as undecided, or under 0.7.0.
+    """
     if machine.state.rules_version < 3:
         return False
     sites = (machine.state.sites[name] for name in release.snapshots)
     number = release.origin.attempt
-    return any(is_unsettled_and_exempt(machine.archive, site, number) for site in sites)
+    return machine.archive.is_attempt_abandoned(number) or any(
+        is_unsettled_and_exempt(machine.archive, site, number) for site in sites
+    )
 
 
 def _withdraw_superseded_requests(machine: CoordinatorMachine, release: CopiedRelease) -> None:

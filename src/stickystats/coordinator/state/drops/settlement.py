@@ -39,6 +39,8 @@ def add_unsettled_attempt(
     is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
     if is_abandoned and state.rules_version >= 3:
         is_exempt = True
+        for number in (*request.supersedes, request.attempt):
+            archive.put_abandoned_attempt(number)
         for site in state.sites.values():  # Those that were dropped from a predecessor.
             numbers = filter(site.unsettled_attempts.__contains__, request.supersedes)
             site.unsettled_payers |= dict.fromkeys(numbers, "")
