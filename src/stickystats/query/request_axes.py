@@ -74,8 +74,9 @@ def _build_axis(scope: Scope, value: object) -> Axis:
     if column.type not in ("category", "boolean", "code"):
         axis = _build_edges_axis(name, column, fields.get("edges"))
         if rounding:
-            for edge in fields["edges"]:
-                rounding.check_edge(name, edge)
+            for edge, units in zip(fields["edges"], axis.edges, strict=True):
+                if units > column.minimum:
+                    rounding.check_edge(name, edge)
         return axis
     if "edges" in fields:
         raise InvalidRequest(f"{column.type} column {name!r} takes no `edges`")

@@ -14,7 +14,7 @@ from stickystats.query.events.form import EventForm, build_event_form
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.operations import PatientColumn
 from stickystats.query.events.parser import parse_expression
-from stickystats.query.events.rounding import Rounding, find_rounding
+from stickystats.query.events.rounding import Rounding
 from stickystats.query.events.vocabulary import Vocabulary
 from stickystats.query.schema.model import Column, Schema
 from stickystats.query.statistics.model import Statistic, list_derived_columns
@@ -122,7 +122,7 @@ class EventScope:
             column = replace(column, name=node.column_name, nullable=True)
             converter.nodes_by_column[column.name] = node
         checks_edges = is_axis and self._compiler.resolver.validates_codes
-        rounding = find_rounding(self._compiler.graph, node) if checks_edges else None
+        rounding = self._compiler.roundings.get_rounding(node) if checks_edges else None
         return NamedValue(name, column, is_defined=True, rounding=rounding)
 
     def parse_condition(self, text: str) -> None:

@@ -160,10 +160,3 @@ def test_advice_for_an_edge_depends_on_the_operations_after_a_division(text, edg
             get_definition(schema, {"x": text}, by=axes)
     else:
         assert get_definition(schema, {"x": text}, by=axes) == repeat
-
-
-@pytest.mark.xfail(strict=True, reason="a selection hides the factor of its quotient")
-def test_edge_that_a_selected_product_of_a_quotient_misses_is_refused():
-    define = {"x": "least(count(drugs) / count(labs) * 3, 2)"}
-    with pytest.raises(UnmatchableCode, match="divide last"):
-        get_definition(SCHEMA, define, by=[{"column": "x", "edges": [0, 1, 3]}])

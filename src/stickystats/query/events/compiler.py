@@ -86,9 +86,10 @@ class Compiler:
         self._comparisons = ComparisonBuilder(self.converter, self.resolver)
         self._selections = SelectionBuilder(self.converter)
         self._terms = TermBuilder(self.converter, self._comparisons)
+        self.roundings = self._terms.roundings
         self._definitions: dict[str, Term] = {}
-        # The first ambiguous name that each definition reaches. The key "" is for the statistics.
-        self._name_errors: dict[str, InvalidRequest] = {}
+        # The first misleading input that each definition reaches. The key "" is for the statistics.
+        self._input_errors: dict[str, InvalidRequest] = {}
         self._current_definition = ""
         self._aliases: list[tuple[str, Node]] = []  # With their events. The innermost is first.
         if not isinstance(definitions, dict):
@@ -125,7 +126,7 @@ class Compiler:
     def check_request(self) -> None:
         """Raise InvalidRequest if the outputs are misleading, although they have a form."""
         self.resolver.check_partial_sets()
-        if error := self._name_errors.get(""):
+        if error := self._input_errors.get(""):
             raise error
 
     def has_definition(self, name: str) -> bool:
@@ -195,16 +196,30 @@ class Compiler:
                 return self._build_selection(self._compile_events(operands[0]), alias, clauses)
             case "sum":
                 nodes = self._compile_nodes(operands, terms.convert_to_ordered)
-                return build_sum(self.graph, detail, nodes)
-            case "*" | "/":
+                return self.roundings.record_sum(build_sum(self.graph, detail, nodes), nodes)
+            case "*":
                 nodes = self._compile_nodes(operands, terms.convert_to_ordered)
-                return (build_product if kind == "*" else build_quotient)(self.graph, *nodes)
+                return self.roundings.record_product(build_product(self.graph, *nodes), *nodes)
+            case "/":
+                nodes = self._compile_nodes(operands, terms.convert_to_ordered)
+                return self.roundings.record_quotient(build_quotient(self.graph, *nodes), *nodes)
             case "not":
                 return self._compile_node(operands[0], terms.convert_to_logical).negate()
             case "and" | "or":
                 conditions = self._compile_nodes(operands, terms.convert_to_logical)
                 return self.converter.join_terms(conditions, is_conjunction=kind == "and")
-        return self._build_test(kind, detail, *self._compile_nodes(operands, _keep_term))
+        subject, *others = self._compile_nodes(operands, _keep_term)
+        test = self._build_test(kind, detail, subject, *others)
+        self._check_rounding(subject, others)
+        return test
+
+    def _check_rounding(self, subject: Term, others: Sequence[Term]) -> None:
+        if not self.resolver.validates_codes or (left := _get_number(subject)) is None:
+            return
+        for right in map(_get_number, others):
+            if right is not None and (error := self.roundings.find_comparison_error(left, right)):
+                self._record_input_error(error)
+                return
 
     def _build_test(self, kind: str, detail: Any, subject: Term, *others: Term) -> Logical:
         if kind == "comparison":
@@ -341,15 +356,15 @@ class Compiler:
         # A saved cohort is immutable, so it keeps a name that a schema extension declares.
         is_after_cohort = self.has_definition(COHORT_NAME) and name.lower() != COHORT_NAME
         if is_after_cohort and self._is_declared(name):
-            self._record_name_error(
+            self._record_input_error(
                 InvalidRequest(
                     f"{name!r} is both a definition and a column or an event table, so only "
                     f"{COHORT_NAME!r} and earlier definitions can use it; define the value again "
                     "under another name"
                 )
             )
-        if error := self._name_errors.get(self._definition_names[name.lower()]):
-            self._name_errors.setdefault(self._current_definition, error)
+        if error := self._input_errors.get(self._definition_names[name.lower()]):
+            self._input_errors.setdefault(self._current_definition, error)
         term = self._definitions[name.lower()]
         if not (isinstance(term, Node) and isinstance(term.type, EventsType)):
             self._check_bare_name(name, "the definition")
@@ -358,17 +373,17 @@ class Compiler:
     def _check_bare_name(self, name: str, meaning: str) -> None:
         """Inside a WHERE, a reader takes a name that the events have too for their column."""
         if self.resolver.validates_codes and (field := self._find_event_field(name)):
-            self._record_name_error(
+            self._record_input_error(
                 UnmatchableCode(
                     f"{name!r} is also a column of the events; write {field}, or give {meaning} "
                     "another name in `define`"
                 )
             )
 
-    def _record_name_error(self, error: InvalidRequest) -> None:
+    def _record_input_error(self, error: InvalidRequest) -> None:
         """`check_request` raises it only if an output depends on the current definition."""
         name = self._current_definition
-        self._name_errors.setdefault(name, prefix_error(f"define.{name}", error) if name else error)
+        self._input_errors.setdefault(name, prefix_error(f"define.{name}", error) if name else error)
 
     def _find_event_field(self, name: str) -> str | None:
         """Return the quoted "alias.name" of the innermost alias whose events have that column."""
@@ -395,6 +410,12 @@ class Compiler:
 
 def _keep_term(term: Term) -> Term:
     return term
+
+
+def _get_number(term: Term) -> Node | Decimal | None:
+    if isinstance(term, Value):
+        return term.content if term.type == "number" else None
+    return term if isinstance(term, Node) else None
 
 
 def _list_subset_columns(events: Node) -> list[str]:

@@ -9,6 +9,7 @@ from stickystats.query.events.arithmetic import build_number
 from stickystats.query.events.comparisons import TRUE_LITERAL, ComparisonBuilder
 from stickystats.query.events.nodes import Node
 from stickystats.query.events.predicates import Logical, PredicateConverter
+from stickystats.query.events.rounding import RoundingTracker
 from stickystats.query.events.value_types import ORDERED_TYPES, require_type
 from stickystats.query.schema.units import parse_date
 from stickystats.query.syntax.parser import NULL_COMPARISON
@@ -22,6 +23,7 @@ class TermBuilder:
         self._comparisons = comparisons
         self._converter = converter
         self._graph = converter.graph
+        self.roundings = RoundingTracker()
 
     def convert_to_node(self, term: Term, is_string_a_date: bool = False) -> Node:
         if term is None:
@@ -97,11 +99,12 @@ class TermBuilder:
         # A constant test selects its branch. Other types keep both, which define the domain.
         if isinstance(test.operation, ops.Scalar) and result.value_type.type in ORDERED_TYPES:
             return [*nodes, result][0 if test.operation.value else 1]
-        return result
+        return self.roundings.record_selection(result, nodes)
 
     def build_extreme(self, operation: ops.Least | ops.Greatest, nodes: Sequence[Node]) -> Node:
         operands = list(dict.fromkeys(self._flatten_operands(operation, nodes)))
-        return self._graph.add_node(operation, *operands) if operands[1:] else operands[0]
+        result = self._graph.add_node(operation, *operands) if operands[1:] else operands[0]
+        return self.roundings.record_selection(result, nodes)
 
     def build_union(self, nodes: Sequence[Node]) -> Node:
         operands = self._flatten_operands(ops.Union(), nodes)
