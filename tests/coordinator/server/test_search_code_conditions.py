@@ -10,10 +10,10 @@ from stickystats.coordinator.server.search import Search, canonicalize_filter, c
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.canonical.predicate import And
-from stickystats.query.schema.model import encode_schema
+from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.query.canonical.test_normal_form import CONDITIONS, MEAN, create_schema, normalize_where
 from tests.query.events.test_code_checks import define_count
-from tests.support.events.fixtures import SCHEMA, VOCABULARY
+from tests.support.events.fixtures import SCHEMA_TEXT, VOCABULARY
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 
@@ -118,9 +118,41 @@ def test_large_condition_is_charged_only_for_its_truth_tables():
     assert search.matches_entry(create_search_entry(statistics, []))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot spell `descendants`")
-def test_search_finds_a_set_with_descendants_by_its_codes():
-    code_sets = {"metformin": {"descendants": ["10"]}}
-    result = define_count("exists(drugs[metformin])", SCHEMA, VOCABULARY, code_sets=code_sets)
-    search = create_search("exists(drugs d WHERE has_code(d.code, '10', '11', '12', '13'))", SCHEMA)
-    assert search.matches_entry(create_search_entry([result.statistics[0].statistic], []))
+CODE_SETS = {
+    "metformin": {"descendants": ["10"]},
+    "tablets": {"descendants": ["10"], "exclude": {"descendants": ["12"]}},
+    "sources": {"mapped": {"codes": ["11"]}},
+}
+METFORMIN = "'10', '11', '12', '13'"
+ANY_METFORMIN = f"exists(drugs d WHERE has_code(d.code, {METFORMIN}))"
+
+
+@pytest.mark.parametrize(
+    ("condition", "where", "is_match"),
+    [
+        (ANY_METFORMIN, "exists(drugs[metformin])", True),
+        (ANY_METFORMIN, "smoker AND exists(drugs[metformin]) AND NOT exists(labs)", True),
+        (f"{ANY_METFORMIN} OR exists(labs)", "exists(labs) OR exists(drugs[metformin])", True),
+        ("exists(drugs d WHERE d.code IN ('10', '11'))", "exists(drugs[tablets])", True),
+        ("exists(drugs d WHERE d.code IN ('11', '91'))", "exists(drugs[sources])", True),
+        (f"has_code(history, {METFORMIN})", "has_code(history, metformin)", True),
+        (f"NOT has_code(history, {METFORMIN})", "NOT has_code(history, metformin)", True),
+        ("exists(labs)", "exists(labs) AND exists(drugs)", True),
+        ("exists(labs) AND smoker", "exists(labs) AND exists(drugs) AND smoker", True),
+        ("exists(labs) AND exists(drugs)", "exists(labs) AND exists(periods)", False),
+        ("exists(labs)", "exists(labs) OR exists(drugs)", False),
+        ("exists(labs)", "NOT (exists(labs) AND exists(drugs))", False),
+        ("exists(labs) AND smoker", "exists(labs) AND exists(drugs)", False),
+        ("smoker", "exists(labs) AND NOT smoker", False),
+        (ANY_METFORMIN, "NOT exists(drugs[metformin])", False),
+        ("exists(drugs d WHERE d.code = '10')", "exists(drugs[metformin])", False),
+        (f"has_code(history, {METFORMIN})", "NOT has_code(history, metformin)", False),
+    ],
+)
+def test_search_finds_each_event_condition_by_its_codes(condition, where, is_match):
+    schema = parse_schema(
+        SCHEMA_TEXT.replace('"codes", system = "icd10"', '"codes", system = "omop"')
+    )
+    result = define_count(where, schema, VOCABULARY, code_sets=CODE_SETS)
+    entry = create_search_entry([result.statistics[0].statistic], [])
+    assert create_search(condition, schema).matches_entry(entry) == is_match

@@ -1,12 +1,16 @@
 """What a search of the catalogue matches: words, and filters in any equivalent spelling."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from hashlib import blake2b
 
 import msgspec
 from msgspec.structs import replace
 
+from stickystats.coordinator.server.event_conditions import (
+    decode_derived_nodes,
+    hash_event_conditions,
+)
 from stickystats.query.canonical.implication import (
     fits_truth_table,
     implies_condition,
@@ -25,6 +29,7 @@ from stickystats.query.canonical.predicate_codec import PredicateDecoder, encode
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
+from stickystats.query.events.nodes import Node
 from stickystats.query.limits import MAX_CANONICALIZATION_STEPS
 from stickystats.query.schema.model import Schema, decode_schema
 from stickystats.query.scopes import ColumnScope, EventScope, Scope
@@ -51,6 +56,7 @@ class SearchEntry(msgspec.Struct, frozen=True, array_like=True):
 
 class _Condition(msgspec.Struct, frozen=True, eq=False):
     digest: bytes
+    event_digests: frozenset[bytes]  # Unless empty, these together are equivalent to `digest`.
     predicate: Predicate
     schema: Schema  # With only the columns of `predicate`.
     table_work: int | None  # None if `predicate` is too large for a truth table.
@@ -118,6 +124,8 @@ class EntryMatcher:
         for condition in searched.conditions:
             if condition.digest in saved.digests:
                 continue
+            if condition.event_digests and condition.event_digests <= saved.digests:
+                continue
             premises = saved.disjunctions
             if saved.conjunction and isinstance(condition.predicate, Or):
                 premises += (saved.conjunction,)  # A part of the OR can be factored out.
@@ -139,17 +147,22 @@ class EntryMatcher:
 
 
 def create_search_entry(
-    statistics: Iterable[Statistic], descriptions: Iterable[str]
+    statistics: Sequence[Statistic], descriptions: Iterable[str]
 ) -> SearchEntry:
     pairs = {(item.where, item.measure.column if item.measure else None) for item in statistics}
-    filters = frozenset(_create_saved_filter(*pair) for pair in pairs)
+    derived_nodes = decode_derived_nodes(statistics)
+    filters = frozenset(_create_saved_filter(*pair, derived_nodes) for pair in pairs)
     return SearchEntry("\n".join(descriptions).casefold(), filters)
 
 
-def _create_saved_filter(where: Predicate, measured_column: str | None) -> _SavedFilter:
+def _create_saved_filter(
+    where: Predicate, measured_column: str | None, derived_nodes: Mapping[str, Node]
+) -> _SavedFilter:
     terms = _list_conjuncts(where)
     disjunctions = [term for term in terms if isinstance(term, Or) and fits_truth_table(term)]
     digests = frozenset(map(_hash_condition, terms))
+    if derived_nodes:
+        digests = digests.union(*[hash_event_conditions(term, derived_nodes) for term in terms])
     needs_conjunction = disjunctions and isinstance(where, And) and fits_truth_table(where)
     conjunction = encode_where(where) if needs_conjunction else b""
     encoded_disjunctions = tuple(map(encode_where, disjunctions))
@@ -164,14 +177,16 @@ def _hash_condition(condition: Predicate) -> bytes:
     return blake2b(format_predicate(condition).encode(), digest_size=8).digest()
 
 
-def _create_condition(term: Predicate, schema: Schema, measured_column: str | None) -> _Condition:
+def _create_condition(term: Predicate, scope: Scope, measured_column: str | None) -> _Condition:
+    schema = scope.simplifier.schema
     columns = tuple(
         replace(column, nullable=column.nullable and column.name != measured_column)
         for column in map(schema.get_column, {leaf.column for leaf in iterate_leaves(term)})
     )
     table_work = _TABLE_WORK + len(encode_where(term)) if fits_truth_table(term) else None
     projected_schema = Schema(schema.dataset, schema.key, columns)
-    return _Condition(_hash_condition(term), term, projected_schema, table_work)
+    event_digests = hash_event_conditions(term, scope.derived_nodes)
+    return _Condition(_hash_condition(term), event_digests, term, projected_schema, table_work)
 
 
 def _build_predicate(where: str, schema: Schema) -> tuple[Predicate, Scope]:
@@ -200,7 +215,7 @@ def _iterate_forms(
     for name in (None, *names):
         form = simplifier.name_categories(normalizer.normalize_predicate(predicate, name))
         terms = () if name and form == TRUE else _list_conjuncts(form)
-        conditions = tuple(_create_condition(term, schema, name) for term in terms)
+        conditions = tuple(_create_condition(term, scope, name) for term in terms)
         yield SearchedFilter(conditions, name, version)
 
 

@@ -24,8 +24,8 @@ from stickystats.coordinator.server.summaries import get_search_entry
 from stickystats.coordinator.state.archive import CatalogueEntry
 
 # The version is in the name, so that another version builds its own file.
-INDEX_NAME = "catalogue-index-3.sqlite"
-OLD_INDEX_PATTERN = "catalogue-index-[12].sqlite*"
+INDEX_NAME = "catalogue-index-4.sqlite"
+OLD_INDEX_PATTERN = "catalogue-index-[123].sqlite*"
 MAX_SEARCHED_BYTES = 32 << 20
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS segments (first INTEGER PRIMARY KEY, stop, digest, text)"

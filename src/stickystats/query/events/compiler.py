@@ -383,7 +383,9 @@ class Compiler:
     def _record_input_error(self, error: InvalidRequest) -> None:
         """`check_request` raises it only if an output depends on the current definition."""
         name = self._current_definition
-        self._input_errors.setdefault(name, prefix_error(f"define.{name}", error) if name else error)
+        self._input_errors.setdefault(
+            name, prefix_error(f"define.{name}", error) if name else error
+        )
 
     def _find_event_field(self, name: str) -> str | None:
         """Return the quoted "alias.name" of the innermost alias whose events have that column."""
