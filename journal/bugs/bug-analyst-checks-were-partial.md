@@ -21,8 +21,7 @@ own definition would silently read the cohort's.
 
 **Wrong guess.** The first version converted an edge to a fraction, which never ends for `1e-999999999999`. It now rounds to 12 places first.
 
-**Left.** A sum of several quotients, or a constant such as `1 / 3` times a value, can be below an edge that it equals, by the documented
-rounding. A statistic that uses the later definition is refused, since a request does not say which definitions were saved.
+**Left.** [A later check](bug-rounded-quotient-misses-threshold.md) covers sums of quotients and constants such as `1 / 3`. A statistic that uses the later definition is refused, since a request does not say which definitions were saved.
 
 **Tests.** `tests/query/events/test_ambiguous_input.py`, `test_exact_code_warning_reads_the_whole_set`,
 `tests/coordinator/server/test_follow_up.py` and `test_estimate_of_a_mean_names_its_defined_value`.

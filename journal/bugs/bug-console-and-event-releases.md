@@ -14,8 +14,7 @@ attrition step's nulls and the attrition CSV had been fixed since; `test_events.
 | An administrator's cancellation silently ended every request. After a reload, a cancelled request looked pending. | The page assumed that its reader was the requester. | It asks `/v1/pending`, and an administrator confirms. |
 | The step `a) OR (b` escaped `(…) IS NOT TRUE`. Found by a search for the client's bug. | Text was wrapped unchecked. | A parenthesis that was not opened is an error at the field. |
 
-**Limit.** A filter cannot spell a code set with `descendants` inline, so the catalogue finds such a release only by
-words or id.
+**Limit.** A search for a code set with `descendants` must [list its codes](bug-catalogue-misses-event-conditions.md).
 
 **Tests.** `tests/console/test_events.py`, `test_cancelled_and_revoked_requesters_of_a_shared_release`,
 `test_each_cases_axis_has_its_own_name`, and `test_pending_release_can_be_cancelled`, which now accepts the confirmation.

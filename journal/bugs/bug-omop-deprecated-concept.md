@@ -19,5 +19,9 @@ concept, which all loaded before, and 5 were refused:
 With 3 million generated concepts, a validation of OHDSI's sample also took 25 s instead of 14 s, in one run on a shared
 machine. The attempt was reverted. A real Athena download was not tried.
 
+**Why no rule on the other tables works.** An export with a deprecated concept, and one whose `concept_ancestor` lost a standard
+concept's rows, can have the same bytes in every table that the recipe reads. Loading the second omits that concept's persons from
+each ancestor's count, so both are refused.
+
 **Tests.** `test_deprecated_concept_needs_no_row_in_concept_ancestor` in `tests/client/test_omop_observation.py` is expected to fail.
 `test_other_vocabulary_files_do_not_stop_the_load` fails with the attempt.

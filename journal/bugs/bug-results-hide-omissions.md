@@ -11,13 +11,7 @@
 | After Ctrl-C in Python, the printed id could not cancel the request. | It had 12 digits. | It has all. |
 | Two examples of `docs/events.md` failed on the demo. | Their test had its own schema. | Every block of the analyst's reference pages runs on the demo, or on OMOP data. |
 
-**Still open.**
-
-- The catalogue's `where` cannot find a set with `descendants`. Listing all four codes of a small set inline did not find it either:
-  the frozen form tests such a set as a whole, and merges inline codes. A second search form would need every descendant within 2,000
-  characters. A usable search needs a `code_sets` parameter, which is a new feature.
-- An estimate misses an answer among several statistics. The index is replicated, with one key per request, and its readers take
-  `more_precise` for a release with the request's statistics in order. A fix needs a write per statistic and a new field. It was not tried.
+[A later file](bug-catalogue-misses-event-conditions.md) has the catalogue's search for `descendants`, and the estimate's saved answers.
 
 **Tests.** `tests/client/test_omissions.py`, `test_generated_name_has_one_meaning_in_a_release`,
 `test_analysis_names_the_missing_sites` and `tests/integration/test_analyst_examples.py`. **Cost.** None.

@@ -7,13 +7,14 @@ import pytest
 
 from stickystats.coordinator.server import search_index
 from stickystats.coordinator.server.search import Search, canonicalize_filter, create_search_entry
+from stickystats.coordinator.server.summaries import summarize_release
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.canonical.predicate import And
 from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.query.canonical.test_normal_form import CONDITIONS, MEAN, create_schema, normalize_where
 from tests.query.events.test_code_checks import define_count
-from tests.support.events.fixtures import SCHEMA_TEXT, VOCABULARY
+from tests.support.events.fixtures import SCHEMA, SCHEMA_TEXT, VOCABULARY
 from tests.support.query import PATIENTS, build_definition, build_statistic
 
 
@@ -156,3 +157,10 @@ def test_search_finds_each_event_condition_by_its_codes(condition, where, is_mat
     result = define_count(where, schema, VOCABULARY, code_sets=CODE_SETS)
     entry = create_search_entry([result.statistics[0].statistic], [])
     assert create_search(condition, schema).matches_entry(entry) == is_match
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release stores no analyst's names")
+def test_title_has_no_generated_name():
+    result = define_count("uses_drugs", SCHEMA, None, define={"uses_drugs": "exists(drugs)"})
+    [summary] = summarize_release((result.statistics[0].definition,), Search())
+    assert "condition1" not in summary.title
