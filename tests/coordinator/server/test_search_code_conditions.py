@@ -11,6 +11,7 @@ from stickystats.coordinator.server.summaries import summarize_release
 from stickystats.coordinator.state.archive import CatalogueEntry
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
 from stickystats.query.canonical.predicate import And
+from stickystats.query.errors import InvalidRequest
 from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.query.canonical.test_normal_form import CONDITIONS, MEAN, create_schema, normalize_where
 from tests.query.events.test_code_checks import define_count
@@ -164,3 +165,12 @@ def test_title_has_no_generated_name():
     result = define_count("uses_drugs", SCHEMA, None, define={"uses_drugs": "exists(drugs)"})
     [summary] = summarize_release((result.statistics[0].definition,), Search())
     assert "condition1" not in summary.title
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequest, reason="a search has no `code_sets`")
+def test_search_finds_a_set_without_a_list_of_its_codes():
+    result = define_count(
+        where := "exists(drugs[metformin])", SCHEMA, VOCABULARY, code_sets=CODE_SETS
+    )
+    entry = create_search_entry([result.statistics[0].statistic], [])
+    assert create_search(where, SCHEMA).matches_entry(entry)
