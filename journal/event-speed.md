@@ -81,10 +81,10 @@ persons and 27.7 with ends, on 130 million events. On another sample and half th
   (1,030 pairs). An arena returned to the pool before the delay, so another request saw the kernels' end (1 pair). One
   more block or batch, the dictionary's cache misses, and the portable kernels were undercounted (2,100 to 32,000 pairs).
 
-## A second round
+## A second series of changes
 
-On a busy Xeon with AVX-512, seed 0 had 14.0 before this round and 15.5 after it. Untuned seeds then had 17.7 and 24.9, and
-have no figure from before, so the seed matters more than the round did. Against Circe, a new seed had 47.8 and 29.9.
+On a busy Xeon with AVX-512, seed 0 had 14.0 before these changes and 15.5 after them. Untuned seeds then had 17.7 and 24.9, and
+have no figure from before, so the seed matters more than the changes did. Against Circe, a new seed had 47.8 and 29.9.
 
 With each query weighted equally, Python took about a quarter of the time, selection 16% and sorts 12%, and no other kernel
 over 6%. The gains are from alternating both builds in one process.

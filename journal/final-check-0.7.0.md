@@ -22,7 +22,7 @@ Three more finds are limits that the docs had not stated:
 
 ## Promises and their checks
 
-The midway check [lists the promises](midway-check.md#promises-and-their-checks) of the brief and the docs, and every run here has
+The midway check [lists the promises](midway-check.md#promises-and-their-checks) of the requirements and the docs, and every run here has
 those checks. These promises were not under load then:
 
 | Promise | Source | Load or fault | Check |

@@ -19,11 +19,11 @@ The first two are fixed in 34963c38. No run showed a wrong value, a second draw,
 
 | Promise | Source | Check |
 |---|---|---|
-| Every site's value or none; no partial answer during an outage | Brief, P1, P6 | `documents_are_complete`, `charges_precede_documents`, `other_responses_have_no_values` |
-| A saved release keeps its bytes; retries get the same noise | Brief, P2, P3 | `saved_releases_stay_identical`, `draws_are_sticky`, `pooled_totals_are_sticky`, `idempotency_keys` |
-| One charge, no overspending, no silent difference between ledgers | Brief, P4, P8 | `charges_match_documents`, `nothing_is_overspent`, `quota_charges`, `ledgers_agree` |
-| Changed data refuses a release | Brief, P5 | `drift_refuses_new_releases` |
-| A crash strands nothing | Brief, P7 | `accepted_requests_finish`, `no_reservation_remains` |
+| Every site's value or none; no partial answer during an outage | Requirements, P1, P6 | `documents_are_complete`, `charges_precede_documents`, `other_responses_have_no_values` |
+| A saved release keeps its bytes; retries get the same noise | Requirements, P2, P3 | `saved_releases_stay_identical`, `draws_are_sticky`, `pooled_totals_are_sticky`, `idempotency_keys` |
+| One charge, no overspending, no silent difference between ledgers | Requirements, P4, P8 | `charges_match_documents`, `nothing_is_overspent`, `quota_charges`, `ledgers_agree` |
+| Changed data refuses a release | Requirements, P5 | `drift_refuses_new_releases` |
+| A crash strands nothing | Requirements, P7 | `accepted_requests_finish`, `no_reservation_remains` |
 | Nothing is acknowledged before its sync | P2 | **The fault `cut_power`**. A reboot only deleted the witness, and kept the page cache. |
 | Event cohorts have the true values | events.md | `values`, `pooled_values`, with `--events` |
 | A cancellation is free, frees its key, and spares other requesters | api.md | `cancellations_take_effect`; **`refusals_have_a_cause` for the other requesters** |

@@ -2,7 +2,7 @@
 
 ## Questions
 
-These were written before any machine was borrowed. One 32-core machine saturates on the 40 sites' scans at about 130
+These were written before the runs. One 32-core machine saturates on the 40 sites' scans at about 130
 releases a second, before the coordinator or a link is busy, and it has no machine that can be slow or die alone.
 
 | | Question | Smallest cluster |
@@ -144,7 +144,7 @@ is one cause to rule out, since only that network had a long history. The 1,000 
 In the first run of `0d14d983` at 14 a second, the medians of a prepare were 76, 109 and 117 ms for half of the sites, 90% and
 the last, and those of a commit 59, 90 and 93. The last site worked for 27 ms and wrote for 5, and site machines idled 59 to 79%.
 
-The first version (`05dd319`) ran once on the same machines, at the brief's peak of 1.39 a second for 72 s. It served 1.13 a
+The first version (`05dd319`) ran once on the same machines, at the required peak of 1.39 a second for 72 s. It served 1.13 a
 second, with a p50 of 18 s and a p99 of 36 s. All 195,000 releases that these machines served in completed runs had the right values at one site each.
 
 ## C: 1,000 sites, after
@@ -180,7 +180,7 @@ site's publication on 0.7.0 failed once for a cause that was not recorded, and p
 
 ## D: faults at the limit
 
-Written before the machines were borrowed. One machine cannot lose its unsynced writes or its link while the others stay busy,
+Written before the run. One machine cannot lose its unsynced writes or its link while the others stay busy,
 and it saturates at half of this rate.
 
 | Question | Smallest cluster |

@@ -1,6 +1,6 @@
 # Tests that failed only in some runs
 
-CI refused two submissions for one test each, and did not name it. A full run at a load average of 60 to 100 and a later one had failures
+Two CI runs failed in one test each, and did not name it. A full run at a load average of 60 to 100 and a later one had failures
 that depend on chance, besides those that the product caused in the [fault run](../fault-tests.md).
 
 | Test | Cause | Fix |
