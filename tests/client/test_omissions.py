@@ -11,6 +11,7 @@ from matplotlib.text import Text
 from stickystats import Release
 from stickystats.cli.analyst.shared_options import Output
 from stickystats.client.client import print_progress
+from stickystats.client.errors import UnsupportedFormat
 from stickystats.client.resources import Pending
 from stickystats.protocol.document import assemble_document, expand_document
 from stickystats.query.request import ReleaseRequest, canonicalize_request
@@ -53,3 +54,16 @@ def test_each_rendering_defines_the_generated_names_once(release, capsys):
 def test_progress_has_the_id_that_cancels_a_request(capsys):
     print_progress(Pending("ab" * 32, ["site-01"]))
     assert "ab" * 32 in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (b'"inputs"', b'"inputx"'),
+        (b'"events"', b'"eventx"'),
+        (b'"type":"code"', b'"type":1'),
+    ],
+)
+def test_damaged_definition_raises_a_client_error(release, old, new):
+    with pytest.raises(UnsupportedFormat, match="not a release document"):
+        Release(release.document.replace(old, new)).statistics[0].get_totals()

@@ -1,6 +1,7 @@
 """The client's exceptions: one class per problem `code` of the HTTP API."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from importlib import import_module
 from typing import Any
 
@@ -19,6 +20,15 @@ class ConfigurationError(ClientError):
 
 class UnsupportedFormat(ClientError):
     """A response is not in a format that this version reads."""
+
+
+@contextmanager
+def convert_document_errors() -> Iterator[None]:
+    """Raise UnsupportedFormat for an error in decoding a part of a release document."""
+    try:
+        yield
+    except (msgspec.DecodeError, ValueError) as error:
+        raise UnsupportedFormat(f"not a release document: {error}") from None
 
 
 class VerificationFailed(ClientError):

@@ -12,7 +12,12 @@ import msgspec
 from stickystats.client.arguments import read_flag
 from stickystats.client.axes import EncodedResult
 from stickystats.client.columns import Column, Value, make_unique
-from stickystats.client.errors import ConfigurationError, UnsupportedFormat, VerificationFailed
+from stickystats.client.errors import (
+    ConfigurationError,
+    UnsupportedFormat,
+    VerificationFailed,
+    convert_document_errors,
+)
 from stickystats.client.names import RequestedStatistic, list_result_names
 from stickystats.client.resources import Verification
 from stickystats.client.result import Estimate, Result
@@ -111,10 +116,12 @@ class Release:
         self.sites = fields.sites
         self.missing_sites = list(missing_sites)  # Temporarily dropped. Not in the document.
         self.warnings: list[str] = []  # About the request's codes. Not in the document.
+        with convert_document_errors():
+            result_names = list_result_names(fields.statistics, requested)
         self.statistics = [
             Result(result, names, self._source.get_result_loader(index), self.missing_sites)
             for index, (result, names) in enumerate(
-                zip(fields.statistics, list_result_names(fields.statistics, requested), strict=True)
+                zip(fields.statistics, result_names, strict=True)
             )
         ]
         self._requested = requested
@@ -275,15 +282,13 @@ def _split_document(document: bytes) -> tuple[bytes, dict[bytes, msgspec.Raw]]:
 
 
 def _decode_document(document: bytes) -> _Document:
-    try:
+    with convert_document_errors():
         outline, values = _split_document(document)
         try:
             fields = msgspec.json.decode(outline, type=_Document)
         except msgspec.ValidationError:
             _check_version(msgspec.json.decode(document, type=_Version))
             raise
-    except (msgspec.DecodeError, ValueError) as error:
-        raise UnsupportedFormat(f"not a release document: {error}") from None
     _check_version(fields)
     for result in fields.statistics if values else ():
         result.encoded_sites = values.get(bytes(result.encoded_sites), result.encoded_sites)

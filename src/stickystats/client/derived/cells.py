@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from stickystats.client.axes import EncodedResult, Grouping, Selection
 from stickystats.client.columns import Column, Value, expand_labels, format_label
+from stickystats.client.errors import convert_document_errors
 from stickystats.client.names import ResultNames
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
 from stickystats.privacy.derived import Noise
@@ -53,7 +54,8 @@ class Groups(NamedTuple):
 
 class Cells:
     def __init__(self, encoded: EncodedResult, names: ResultNames) -> None:
-        statistic = decode_statistic(bytes(encoded.definition))
+        with convert_document_errors():
+            statistic = decode_statistic(bytes(encoded.definition))
         measure = statistic.measure and replace(statistic.measure, column=names.column)
         self.statistic = replace(statistic, measure=measure)
         self._axes, self.axis_names = encoded.axes, names.axis_names
