@@ -273,3 +273,16 @@ def test_schema_document_is_valid_toml():
 def test_webapi_response_is_refused_with_the_field_to_use():
     with pytest.raises(InvalidRequest, match="WebAPI response; use only its field `expression`"):
         import_cohort({"id": 1, "name": "New users", "expression": "{}"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set has its unknown codes")
+def test_concept_that_the_vocabulary_lacks_matches_no_event(monkeypatch):
+    monkeypatch.delitem(VOCABULARY.domains, "20")
+    assert [start for start, _ in list_eras(build_definition(CONDITION))] == [495]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion drops every null")
+def test_exclusion_of_an_empty_concept_set_keeps_events_with_a_null():
+    definition = build_definition(build_drug(RouteConceptCS={"CodesetId": 2, "IsExclusion": True}))
+    definition["ConceptSets"][2]["expression"]["items"] = []
+    assert list_eras(definition) == list_eras(build_definition(DRUG))
