@@ -105,11 +105,14 @@ def test_repair_recovers_the_schema_version(coordinator, silent_site, is_repeate
     assert_free_repeat(coordinator, HISTOGRAM, first)
 
 
-@pytest.mark.xfail(strict=True, reason="the backup's network snapshot keeps its schema version")
-def test_repair_keeps_the_schema_after_a_lost_return_and_drop(coordinator):
-    for site in coordinator.sites.values():
-        site.submit(UpdatePolicy(DATASET, max_dropped_sites=1))
+def set_standing_approvals(coordinator, sites):
+    for site in sites:
+        coordinator.sites[site].submit(UpdatePolicy(DATASET, max_dropped_sites=1))
     coordinator.settle_messages()
+
+
+def test_repair_keeps_the_schema_after_a_lost_return_and_drop(coordinator):
+    set_standing_approvals(coordinator, SITE_NAMES)
     activate_roster(coordinator, 2)
     with coordinator.roll_back_on_exit():
         activate_roster(coordinator, 3)
@@ -130,12 +133,50 @@ def test_return_to_an_older_snapshot_keeps_the_schema_after_another_rotation(coo
     assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
 
 
-@pytest.mark.xfail(strict=True, reason="a network snapshot id keeps its first schema version")
-def test_return_to_an_older_network_snapshot_keeps_the_schema(coordinator):
+@pytest.mark.parametrize(
+    "approving_sites",
+    [
+        pytest.param(SITE_NAMES, id="standing_approvals"),
+        pytest.param(
+            SITE_NAMES[1:],
+            marks=pytest.mark.xfail(strict=True, reason="another id needs an approved roster"),
+            id="manual_approval",
+        ),
+    ],
+)
+def test_return_to_an_older_network_snapshot_keeps_the_schema(coordinator, approving_sites):
+    set_standing_approvals(coordinator, approving_sites)
     test_restrictions.publish_values(coordinator, "abc", "site-c")
     first = request_values(coordinator, HISTOGRAM)
     make_current(coordinator, "site-c", "ab")
     assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
+
+
+def test_return_without_every_standing_approval_proposes_and_blocks_nothing(coordinator):
+    set_standing_approvals(coordinator, SITE_NAMES[1:])
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    make_current(coordinator, "site-c", "ab")
+    assert coordinator.dataset.proposed_roster_id is None
+    assert len(request_values(coordinator, HISTOGRAM)) == len(SITE_NAMES)
+
+
+def test_pins_keep_their_releases_after_a_renewal(coordinator):
+    set_standing_approvals(coordinator, SITE_NAMES)
+
+    def request_pinned(network_id):
+        body = create_body(HISTOGRAM) | {"snapshot": network_id.hex()}
+        return coordinator.apply_command(parse_request(coordinator, body)[0]).release_id
+
+    earlier_id = coordinator.dataset.network_snapshot_id
+    release_ids = {earlier_id: request_pinned(earlier_id)}
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    later_id = coordinator.dataset.network_snapshot_id
+    release_ids[later_id] = request_pinned(later_id)
+    accounts = coordinator.get_site_accounts()
+    make_current(coordinator, "site-c", "ab")
+    assert coordinator.dataset.network_snapshot_id not in release_ids
+    assert {item: request_pinned(item) for item in release_ids} == release_ids
+    assert coordinator.get_site_accounts() == accounts
 
 
 def make_current(coordinator, site, snapshot):

@@ -114,3 +114,43 @@ def test_drop_keeps_only_a_vocabulary_that_every_member_has_approved(log, approv
     change_roster(log, REMAINING_SITES)
     expected_version = 3 if approval_count == len(SITES) else 2
     assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == expected_version
+
+
+def return_to_version_2(log):
+    """No site has pinned the renewal yet."""
+    for site in SITES:
+        log.update_policy(site, max_dropped_sites=1)
+    publish_version(log, 3, [DROPPED_SITE])
+    log.update_view(DROPPED_SITE, current_snapshot="s2")
+
+
+def pin_renewal(log):
+    roster_ids = (log.dataset.roster_id, log.dataset.proposed_roster_id)
+    for site in SITES:
+        log.update_view(site, roster_ids=roster_ids)
+
+
+def test_new_release_waits_for_the_renewal(log):
+    pin = log.dataset.network_snapshot_id.hex()
+    return_to_version_2(log)
+    command, _ = parse_request(log, {"dataset": DATASET, "statistics": [TOTAL_COUNT]})
+    assert log.submit_command(command).refusal.code == "unavailable" and not log.requests
+    pin_renewal(log)
+    assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == 3
+    assert admit_request(log, DESCENDANT_COUNT, snapshot=pin)[0].schema_version == 2
+
+
+def test_pooled_release_and_idempotency_key_survive_a_renewal(log):
+    log.publish_release(pooled_id := admit_request(log, TOTAL_COUNT, output="pooled")[1])
+    keyed_id = admit_request(log, DESCENDANT_COUNT, key="key")[1]
+    return_to_version_2(log)
+    pin_renewal(log)
+    assert log.dataset.proposed_roster_id is None
+    assert admit_request(log, TOTAL_COUNT, output="pooled")[1] == pooled_id
+    assert admit_request(log, DESCENDANT_COUNT, key="key")[1] == keyed_id
+
+
+def test_withdrawn_standing_approval_ends_the_wait_for_a_renewal(log):
+    return_to_version_2(log)
+    log.update_policy(SITES[0], max_dropped_sites=0)
+    assert admit_request(log, TOTAL_COUNT)[1] in log.requests

@@ -40,6 +40,7 @@ from stickystats.coordinator.state.model import (
     Session,
 )
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.registry.roster_renewal import needs_renewal
 from stickystats.coordinator.state.registry.library import Library
 from stickystats.coordinator.state.registry.revocations import assign_role_secrets
 from stickystats.protocol.messages import Position, Refusal
@@ -119,6 +120,18 @@ class CoordinatorMachine:
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()
             self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
+            self._renew_rosters()
+
+    def _renew_rosters(self) -> None:
+        """Not at a closed gate, where a renewal would count as the repeat of a lost change."""
+        for name, dataset in self.state.datasets.items():
+            if (
+                dataset.proposed_roster_id is None
+                and needs_renewal(self.registry, self.archive, name)
+                and self.admission.gate.is_open(name)
+            ):
+                self.registry.propose_renewal(name)
+                self._refresh_datasets()
 
     def _create_admission(self) -> None:
         admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission

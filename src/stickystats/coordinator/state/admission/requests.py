@@ -36,6 +36,7 @@ from stickystats.coordinator.state.model import (
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
+from stickystats.coordinator.state.registry.roster_renewal import check_renewal
 from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
 from stickystats.coordinator.state.request_parts import QuotaReservation, RequestForm
 from stickystats.coordinator.state.transitions import Event, must_wait
@@ -248,6 +249,7 @@ class Admission:
             self._archive.put_network(*equivalent)
             raise Refused(STALE_SCHEMA, "the snapshot has moved to the returning roster")
         self._registry.check_roster_is_active(network_id)
+        check_renewal(self._registry, self._archive, request.dataset, network_id)
         if self.checks.has_other_forms(command) and dataset.supersession_sweep:
             # It may repeat a request that the sweep has yet to move here, in its earlier form.
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")

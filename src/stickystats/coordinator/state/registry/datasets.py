@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
@@ -478,13 +480,22 @@ class Registry:
             else self._create_roster(
                 command.dataset,
                 dataset.lineage,
-                self._select_version(active, command),
+                self._select_version(active, command.sites),
                 command.sites,
             )
         )
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
-    def _select_version(self, active: Roster, command: commands.ProposeRoster) -> int:
+    def propose_renewal(self, name: str) -> None:
+        """Propose the active roster's members under a later version; see `roster_renewal`."""
+        dataset = self._state.datasets[name]
+        active = self._archive.get_roster(dataset.roster_id)
+        renewal = replace(active, version=self._select_version(active, active.site_names))
+        dataset.proposed_roster_id = self._archive.put_roster(renewal)
+        dataset.transitional_roster_ids = {}
+        self._state.offer_version += 1
+
+    def _select_version(self, active: Roster, sites: Sequence[str]) -> int:
         """A repeat of the last of several changes that a rollback lost gets that roster's id."""
 
         def get_newest_version(site: str) -> int:
@@ -492,7 +503,7 @@ class Registry:
             rosters = map(self._archive.find_roster, view.roster_ids if view else ())
             return max((roster.version for roster in rosters if roster), default=0)
 
-        sites = command.sites if self._state.epoch else ()
+        sites = sites if self._state.epoch else ()
         return max(active.version + 1, min(map(get_newest_version, sites), default=0))
 
     def create_transitional_rosters(
