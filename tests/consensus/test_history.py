@@ -503,10 +503,10 @@ def start_replica_a_after_override_and_reboot(rebooted_names):
 
 
 @pytest.mark.parametrize("rebooted_names", ["b", "c", "bc"])
-def test_replica_that_missed_an_override_names_itself_as_the_one_to_empty(rebooted_names):
+def test_replica_that_missed_an_override_reports_the_conflict(rebooted_names):
     cluster = start_replica_a_after_override_and_reboot(rebooted_names)
     conflicts = [node.raft.history.describe_conflict() for node in cluster.nodes.values()]
-    assert "override or a restore without a, start a with an empty data directory" in conflicts[0]
+    assert "delete no data directory" in conflicts[0] and "empty" not in conflicts[0]
     assert conflicts[1:] == [None, None]
     mount_disk(cluster, "a", Files())
     cluster.start("a")

@@ -188,12 +188,10 @@ class HistoryGuard:
         """Only the operator knows whether the rejected history is the current or the former one."""
         if not (names := ", ".join(filter(self.is_rejected, sorted(self.rejected_terms)))):
             return None
-        name = self._raft.name
         return (
-            f"it has committed entries that are missing at {names}. If the group had a quorum "
-            f"override or a restore without {name}, start {name} with an empty data directory, and "
-            "keep the other replicas' data. Otherwise do that only for a replica whose disk is "
-            "from before a rollback or from an abandoned restore"
+            f"it has committed entries that are missing at {names}. Either side can have the only "
+            "copy of confirmed changes, so delete no data directory; follow "
+            '"Resolve two histories" in docs/runbook.md'
         )
 
     def _get_commit_term(self) -> int:
