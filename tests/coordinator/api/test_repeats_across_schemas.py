@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
 from stickystats.query.canonical.form_version import create_lineage
@@ -180,7 +181,10 @@ def test_pins_keep_their_releases_after_a_renewal(coordinator):
 
 
 def make_current(coordinator, site, snapshot):
-    command = fixtures.create_publish_command(site, snapshot, schema_version=2)
+    version = (
+        coordinator.machine.registry.get_view(site, DATASET).snapshots[snapshot].schema_version
+    )
+    command = fixtures.create_publish_command(site, snapshot, schema_version=version)
     coordinator.sites[site].submit(command)
     coordinator.settle_messages()
     assert coordinator.machine.registry.get_view(site, DATASET).current_snapshot == snapshot
@@ -216,6 +220,15 @@ def test_event_restriction_names_the_site_that_must_upgrade(coordinator):
     coordinator.machine.admission.checks.check_command(command)
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="0.7.0 accepts only a second draw")
+def test_event_category_range_is_admitted_for_a_site_of_070(coordinator):
+    publish_events(coordinator, "ab", "events", *SITE_NAMES)
+    publish_events(coordinator, "abc", "newer", "site-a")
+    coordinator.machine.state.protocol_versions["site-b"] = 7
+    command, _ = parse_request(coordinator, create_body(STAGE_COUNT))
+    coordinator.machine.admission.checks.check_command(command)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
     """Only a histogram with another cell is a new statistic, and it never loses a cell."""
@@ -238,6 +251,54 @@ def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
                     cell_count = len(cells)
     for name, site in coordinator.sites.items():
         assert site.get_account() == (f"{sum(key[0] == name for key in draws) / 1000:g}", "0")
+    assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_histogram_loses_no_cell_under_standing_approvals(coordinator, seed):
+    """Sites rotate, return to earlier snapshots, leave and return; a rollback loses some of it."""
+    generator, values, draws = random.Random(seed), ["a", "b"], {}
+    snapshots = {site: ["ab"] for site in SITE_NAMES}
+    set_standing_approvals(coordinator, SITE_NAMES)
+
+    def run_step():
+        site, choice = generator.choice(get_members()), generator.random()
+        if choice < 0.3:
+            change_roster(5 - len(get_members()))
+        elif choice < 0.7:
+            make_current(coordinator, site, generator.choice(snapshots[site]))
+        else:
+            values.append(f"v{len(values)}")
+            extend_schema(coordinator, create_schema(values))
+            coordinator.approve_offers(*get_members())
+            snapshots[site].append(values[-1])
+            coordinator.publish_snapshot(site, values[-1])
+        check_histogram()
+
+    def change_roster(site_count):
+        coordinator.apply_command(ProposeRoster(DATASET, tuple(SITE_NAMES[:site_count])))
+        is_open = coordinator.machine.admission.gate.is_open(DATASET)
+        if coordinator.dataset.proposed_roster_id or not is_open:  # No standing approval covers it.
+            coordinator.approve_offers()
+
+    def get_members():
+        return coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).site_names
+
+    def check_histogram():
+        for key, cells in request_values(coordinator, HISTOGRAM).items():
+            assert len(cells) == len(values)
+            assert draws.setdefault((key, len(cells)), cells) == cells
+
+    for _ in range(4):
+        run_step()
+        with coordinator.roll_back_on_exit():
+            for _ in range(3):
+                run_step()
+            site_count = len(get_members())
+        finish_repair(coordinator)
+        change_roster(site_count)
+        finish_repair(coordinator)
+        check_histogram()
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
 
 
