@@ -8,7 +8,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from typing import Annotated, Protocol
@@ -69,10 +69,13 @@ class VocabularySync:
         config: NodeConfig,
         transport: Transport,
         get_datasets: Callable[[], Mapping[str, _Dataset]],
+        list_used_schemas: Callable[[], Iterable[bytes]],
     ) -> None:
+        """Every pinned file is copied, but only the loss of one in use is a problem."""
         self._config = config
         self._transport = transport
         self._get_datasets = get_datasets
+        self._list_used_schemas = list_used_schemas
         self._is_coordinator = config.role == "coordinator"
         self._directory = VocabularyDirectory(config.data_directory)
         self._download_lock = asyncio.Lock()
@@ -127,6 +130,7 @@ class VocabularySync:
             elif (
                 self._missing_blocks.get(digest)
                 and time.monotonic() > self._progress_time_s + STALL_TIMEOUT_S
+                and digest in map(get_pinned_digest, self._list_used_schemas())
             ):
                 yield (
                     f"no reachable replica has vocabulary {digest[:12]}; if every copy is lost, "

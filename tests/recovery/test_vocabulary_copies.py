@@ -1,11 +1,13 @@
 """A coordinator's backups and replaced disks keep its pinned vocabularies."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
-from stickystats.cluster.backup import vocabularies
+from stickystats.cluster.backup import archives, vocabularies
 from stickystats.cluster.backup.archives import create_backup, verify_backup
+from stickystats.cluster.backup.encryption import DecryptingReader
 from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.processes import ClusterError
@@ -96,3 +98,31 @@ def test_vocabulary_that_every_replica_has_lost_keeps_none_recovering(network, c
     for name in copies:
         wait_until(lambda name=name: "vocabulary upload" in str(get_status(network, name).details))
         assert get_status(network, name).state != "recovering"
+
+
+def test_lost_superseded_vocabulary_is_no_problem(network, copies, tmp_path, monkeypatch):
+    directory, path = network.directory / "coordinator", tmp_path / "backup"
+    create_backup(directory, tmp_path / "complete", PASSPHRASE)
+    (tmp_path / "codes.csv").write_text("system,code,name,parent\nicd10,E11,Corrected,\n")
+    digest = build_vocabulary(tmp_path / "codes.csv", tmp_path / "corrected").digest
+    options = ("--schema", tmp_path / "coded.toml", "--vocabulary", tmp_path / "corrected")
+    run_command("network", "extend-schema", directory, *options)
+    network.stop_node(*copies)
+    for file in copies.values():
+        shutil.rmtree(file.path.parent)
+    network.start_all()
+    # The loss of the latest one shows when the status would report both.
+    wait_until(lambda: digest[:12] in str(get_status(network, "coordinator-r1").details))
+    problems = str(get_status(network, "coordinator-r1").details["problems"])
+    assert copies["coordinator-r1"].digest[:12] not in problems
+
+    OperatorClient(directory).upload_vocabulary(tmp_path / "corrected")
+    for _ in range(2):
+        create_backup(directory, path, PASSPHRASE)
+    verify_backup(path, PASSPHRASE)
+    monkeypatch.setattr(archives, "may_have_lost_entries", lambda state: True)
+    monkeypatch.setattr(archives, "DecryptingReader", reader := Mock(wraps=DecryptingReader))
+    create_backup(directory, path, PASSPHRASE)
+    assert reader.call_count == 2  # For the new file and the replaced one.
+    with pytest.raises(ClusterError, match=r"intact copy of vocabulary .*No backup was written"):
+        create_backup(directory, tmp_path / "complete", PASSPHRASE)

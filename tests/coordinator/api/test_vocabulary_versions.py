@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state.commands import ExtendSchema
+from stickystats.coordinator.state.registry.schemas import list_used_schemas
 from stickystats.query.schema.model import decode_schema, encode_schema
 from tests.coordinator.api.test_request_forms import EVENT_TABLE
 from tests.simulation.fixtures import DATASET
@@ -154,3 +155,17 @@ def test_withdrawn_standing_approval_ends_the_wait_for_a_renewal(log):
     return_to_version_2(log)
     log.update_policy(SITES[0], max_dropped_sites=0)
     assert admit_request(log, TOTAL_COUNT)[1] in log.requests
+
+
+def test_schema_is_in_use_while_a_site_can_publish_or_answer_under_it(log):
+    def is_used(version):
+        machine = log.machine
+        return log.dataset.schemas[version - 1] in list_used_schemas(machine.state, machine.archive)
+
+    publish_version(log, 3, [])
+    schema = replace(decode_schema(log.dataset.schemas[-1]), vocabulary="4" * 64)
+    log.submit_command(ExtendSchema(encode_schema(schema)))
+    assert is_used(2) and is_used(3) and is_used(4)
+    for site in log.views:
+        log.update_view(site, schema_count=4)
+    assert is_used(2) and not is_used(3) and is_used(4)

@@ -9,7 +9,7 @@ import shutil
 import sqlite3
 import tarfile
 import time
-from collections.abc import Callable, Collection, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -26,7 +26,8 @@ from stickystats.cluster.backup.comparison import (
 )
 from stickystats.cluster.backup.encryption import MAGIC_PREFIX, DecryptingReader, EncryptingWriter
 from stickystats.cluster.backup.vocabularies import (
-    describe_missing_vocabularies,
+    MissingVocabularies,
+    find_missing_vocabularies,
     is_vocabulary_member,
     list_vocabulary_members,
     restore_vocabularies,
@@ -59,6 +60,7 @@ from stickystats.cluster.provisioning.staging import stage_directory
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.storage.overlay import Overlay
+from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
@@ -94,6 +96,7 @@ from stickystats.site.server.storage.builds import UNKNOWN_BUILDS, BuildRecords
 from stickystats.site.state.machine import NoiseKeyMismatch, SiteMachine
 from stickystats.site.state.model import SiteState
 from stickystats.site.state.steward.administration import OutdatedKeys
+from stickystats.store.vocabulary.directory import VocabularyDirectory
 
 DESCRIPTION_NAME = "backup.json"
 CHECKPOINT_TIMEOUT_S = 60.0
@@ -148,10 +151,9 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             if _extract_database(written_path, passphrase, restored) != contents:
                 raise ValueError(f"{path} does not read back as it was written")
             _verify_ledger(restored, required_index, config.group, site_keys, is_present(path))
-            if (omission := _check_vocabularies(restored, config.role)) and is_present(path):
-                _check_replaced_vocabularies(path, passphrase, vocabularies)
+            missing = _check_vocabularies(restored, config.role)
             if config.role == "coordinator" and is_present(path):
-                _check_replaced_backup(path, passphrase, restored)
+                _check_replaced_backup(path, passphrase, restored, missing.pinned_digests)
         except (sqlite3.Error, DamagedState) as error:
             reason = str(error).replace(str(work_directory / "group" / DATABASE_NAME), "it")
             raise ClusterError(
@@ -160,7 +162,7 @@ def create_backup(group_directory: Path, path: Path, passphrase: str) -> Descrip
             ) from error
         except (ValueError, UnsupportedFormat, NoiseKeyMismatch, OutdatedKeys) as error:
             raise ClusterError(f"{error}. No backup was written") from error
-    if omission:  # Even so, the ledger needs its backup.
+    if omission := missing.description:  # Even so, the ledger needs its backup.
         raise ClusterError(f"{path} was written, but it lacks {omission}; {VOCABULARY_REMEDY}")
     with suppress(OSError):  # The backup is complete. Without its time, an alert fires.
         write_backup_time(source.config_path, description.time.timestamp())
@@ -244,7 +246,7 @@ def verify_backup(path: Path, passphrase: str) -> tuple[Description, list[str]]:
             _renew_replicas(group_directory, description, replaces_authority=False)
             site_keys = _check_group_files(group_directory, [], {})
             _verify_ledger(ledger_directory, 0, description.group, site_keys, False)
-            if omission := _check_vocabularies(ledger_directory, description.role):
+            if omission := _check_vocabularies(ledger_directory, description.role).description:
                 raise ClusterError(
                     f"{path} lacks {omission}, so a restore would need `vocabulary upload`"
                 )
@@ -449,54 +451,63 @@ def _open_coordinator_ledger(directory: Path) -> Iterator[tuple[int, Coordinator
         yield checkpoint.index, decode_state(checkpoint.state, CoordinatorState), Overlay(database)
 
 
-def _check_vocabularies(directory: Path, role: Role) -> str | None:
-    """Verify and delete the extracted files, and name the pinned vocabularies that they omit."""
+def _check_vocabularies(directory: Path, role: Role) -> MissingVocabularies:
+    """Verify and delete the extracted files, and return the pinned vocabularies that they omit."""
     if role == "site":
-        return None
-    with _open_coordinator_ledger(directory) as (_, state, _):
-        omission = describe_missing_vocabularies(directory, state)
+        return MissingVocabularies()
+    with _open_coordinator_ledger(directory) as (_, state, records):
+        missing = find_missing_vocabularies(directory, state, Archive(records))
     restore_vocabularies(directory, [])
-    return omission
+    return missing
 
 
-def _check_replaced_vocabularies(path: Path, passphrase: str, names: Collection[str]) -> None:
-    """Raise if the backup `path` has a vocabulary that is not among the member `names`."""
-    for name, _ in _read_members(path, passphrase):
-        if is_vocabulary_member(name) and name not in names:
-            raise ValueError(
-                f"no replica on this machine has an intact copy of vocabulary "
-                f"{Path(name).name[:12]}, so {path} is not replaced; {VOCABULARY_REMEDY}, "
-                "or name a new file"
-            )
+def _check_replaced_backup(
+    path: Path, passphrase: str, directory: Path, missing_digests: frozenset[str]
+) -> None:
+    """Raise if `path` has a vocabulary of `missing_digests`, or data that a rollback lost.
 
-
-def _check_replaced_backup(path: Path, passphrase: str, directory: Path) -> None:
-    """Raise if a rollback lost data that `path` has. `directory` has the extracted new backup."""
+    `directory` has the extracted new backup.
+    """
     with _open_coordinator_ledger(directory) as (index, state, records):
-        if not may_have_lost_entries(state):
+        may_be_rolled_back = may_have_lost_entries(state)
+        if not (may_be_rolled_back or missing_digests):
             return
         with open(path, "rb") as file:
             if file.read(len(MAGIC_PREFIX)) != MAGIC_PREFIX:
                 return
         _check_free_space(directory.parent, path.stat().st_size)
+        earlier_directory, loss = directory.with_name("earlier"), None
         try:
-            earlier_directory = directory.with_name("earlier")
             _extract_database(path, passphrase, earlier_directory)
-            with _open_coordinator_ledger(earlier_directory) as earlier_ledger:
-                earlier_index, earlier_state, earlier_records = earlier_ledger
-                loss = next(describe_lost_state(earlier_state, state), None)
-                loss = loss or next(describe_lost_records(earlier_records, records), None)
+            if may_be_rolled_back:
+                loss = _describe_loss(earlier_directory, index, state, records)
         except (ValueError, DamagedState, UnsupportedFormat) as error:
+            doubt = "may have been rolled back" if may_be_rolled_back else "pins a lost vocabulary"
             raise ValueError(
-                f"the ledger may have been rolled back, and cannot be compared with {path} "
-                f"({error}); move that file, or name a new file"
+                f"the ledger {doubt}, and cannot be compared with {path} ({error}); "
+                "move that file, or name a new file"
             ) from error
-    if loss or earlier_index > index:
+    if digests := missing_digests & set(VocabularyDirectory(earlier_directory).list_digests()):
         raise ValueError(
-            "the ledger was rolled back, so it may not replace an earlier backup: it lacks "
-            f"{loss or f'the log entry {earlier_index}'}, which {path} has; move that file and "
-            "keep it, or name a new file"
+            f"no replica on this machine has an intact copy of vocabulary {min(digests)[:12]}, so "
+            f"{path} is not replaced; {VOCABULARY_REMEDY}, or name a new file"
         )
+    if loss:
+        raise ValueError(
+            f"the ledger was rolled back, so it may not replace an earlier backup: it lacks {loss}, "
+            f"which {path} has; move that file and keep it, or name a new file"
+        )
+
+
+def _describe_loss(
+    earlier_directory: Path, index: int, state: CoordinatorState, records: Overlay
+) -> str | None:
+    """Name something that the extracted earlier backup has, and the ledger at `index` lacks."""
+    with _open_coordinator_ledger(earlier_directory) as earlier_ledger:
+        earlier_index, earlier_state, earlier_records = earlier_ledger
+        loss = next(describe_lost_state(earlier_state, state), None)
+        loss = loss or next(describe_lost_records(earlier_records, records), None)
+    return loss or (f"the log entry {earlier_index}" if earlier_index > index else None)
 
 
 def _extract_files(path: Path, passphrase: str, directory: Path) -> None:

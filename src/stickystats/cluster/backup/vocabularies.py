@@ -3,10 +3,13 @@
 import shutil
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from stickystats.cluster.monitoring.status import Node, get_member_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S
+from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.registry.schemas import list_used_schemas
 from stickystats.store.vocabulary.blocks import BlockFile, open_complete_file
 from stickystats.store.vocabulary.directory import DIRECTORY_NAME, VocabularyDirectory
 from stickystats.vocabulary_sync import get_pinned_digest
@@ -39,12 +42,22 @@ def _verify_or_repair(directory: VocabularyDirectory, file: BlockFile, pid: int 
     return directory.is_verified(file.digest)
 
 
-def describe_missing_vocabularies(extracted_directory: Path, state: CoordinatorState) -> str | None:
-    """Name the vocabularies that `state` pins and the extracted backup lacks."""
+class MissingVocabularies(NamedTuple):
+    pinned_digests: frozenset[str] = frozenset()  # Of any schema version.
+    description: str = ""  # Of those in use, without which the backup is incomplete.
+
+
+def find_missing_vocabularies(
+    extracted_directory: Path, state: CoordinatorState, archive: Archive
+) -> MissingVocabularies:
+    """Return the vocabularies that `state` pins and the extracted backup lacks."""
     schemas = (schema for dataset in state.datasets.values() for schema in dataset.schemas)
-    digests = set(filter(None, map(get_pinned_digest, schemas)))
-    digests.difference_update(VocabularyDirectory(extracted_directory).list_digests())
-    return ", ".join(f"vocabulary {digest[:12]}" for digest in sorted(digests)) or None
+    digests = frozenset(filter(None, map(get_pinned_digest, schemas))).difference(
+        VocabularyDirectory(extracted_directory).list_digests()
+    )
+    used_digests = digests.intersection(map(get_pinned_digest, list_used_schemas(state, archive)))
+    names = [f"vocabulary {digest[:12]}" for digest in sorted(used_digests)]
+    return MissingVocabularies(digests, ", ".join(names))
 
 
 def is_vocabulary_member(name: str) -> bool:

@@ -38,6 +38,7 @@ from stickystats.coordinator.state.commands import (
     decode_genesis,
 )
 from stickystats.coordinator.state.logical_view import create_logical_view
+from stickystats.coordinator.state.registry.schemas import list_used_schemas
 from stickystats.runtime.config import NodeConfig
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.host import Host
@@ -92,7 +93,10 @@ class CoordinatorService:
         self._backend = Backend(config.name, self._host)
         self._membership = MembershipServer(self._backend, self._transport)
         self._vocabulary_sync = VocabularySync(
-            config, self._transport, lambda: self._host.application.machine.state.datasets
+            config,
+            self._transport,
+            lambda: self._host.application.machine.state.datasets,
+            lambda: list_used_schemas((it := self._host.application.machine).state, it.archive),
         )
         self._operations.list_vocabulary_problems = self._vocabulary_sync.list_problems
         self._operations.list_pending_vocabularies = self._vocabulary_sync.list_pending_digests

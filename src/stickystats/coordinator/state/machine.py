@@ -40,9 +40,9 @@ from stickystats.coordinator.state.model import (
     Session,
 )
 from stickystats.coordinator.state.registry.datasets import Registry
-from stickystats.coordinator.state.registry.roster_renewal import needs_renewal
 from stickystats.coordinator.state.registry.library import Library
 from stickystats.coordinator.state.registry.revocations import assign_role_secrets
+from stickystats.coordinator.state.registry.roster_renewal import needs_renewal
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 

@@ -140,7 +140,12 @@ def _start_services(
     operations = OperationsServer(config, host, transport, health, lifecycle, health.get_details)
     drift_monitor.request_check()
     operations.check_files = partial(check_keys_file, config, keys)
-    vocabulary_sync = VocabularySync(config, transport, lambda: replica.machine.state.datasets)
+    vocabulary_sync = VocabularySync(
+        config,
+        transport,
+        lambda: replica.machine.state.datasets,
+        lambda: replica.machine.state.list_used_schemas(),
+    )
     operations.list_vocabulary_problems = vocabulary_sync.list_problems
     operations.list_pending_vocabularies = vocabulary_sync.list_pending_digests
     task_group.create_task(vocabulary_sync.run())

@@ -289,5 +289,14 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
             raise ValueError(f"this site has no dataset {name!r}; its datasets: {known}{remedy}")
         return self.datasets[name]
 
+    def list_used_schemas(self) -> list[bytes]:
+        """Return each dataset's latest schema, and those of its unretired snapshots."""
+        schemas = []
+        for dataset in self.datasets.values():
+            versions = {it.schema_version for it in dataset.snapshots.values() if not it.is_retired}
+            versions.add(len(dataset.schemas))
+            schemas += [it for version, it in enumerate(dataset.schemas, 1) if version in versions]
+        return schemas
+
     def get_day(self) -> int:
         return self.time_ms // MILLISECONDS_PER_DAY

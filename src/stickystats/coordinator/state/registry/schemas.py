@@ -14,7 +14,9 @@ from hashlib import sha256
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Dataset, describe_sites
+from stickystats.coordinator.state.registry.sites import is_removed
 from stickystats.protocol.messages import DatasetView
 from stickystats.protocol.schema_transfer import (
     MAX_SCHEMA_BYTES,
@@ -94,6 +96,25 @@ def _has_vocabulary(dataset: Dataset, digests: Sequence[bytes], schema: bytes) -
     return not vocabulary or any(
         decode_cached_schema(it).vocabulary == vocabulary for it in approved
     )
+
+
+def list_used_schemas(state: CoordinatorState, archive: Archive) -> list[bytes]:
+    """Return those under which a request can run now, or a site can publish a new snapshot."""
+    schemas, sites = [], [site for site in state.sites.values() if not is_removed(site)]
+    for name, dataset in state.datasets.items():
+        versions: set[int | None] = {len(dataset.schemas)}
+        requests = [item for item in state.requests.values() if item.dataset == name]
+        network_ids = {dataset.network_snapshot_id, *(it.network_snapshot_id for it in requests)}
+        for network_id in filter(None, network_ids):
+            versions.add(archive.get_network(network_id).record.schema_version)
+        versions_by_digest = get_schema_versions(dataset)
+        for view in filter(None, (site.datasets.get(name) for site in sites)):
+            versions.update(map(versions_by_digest.get, list_approved_digests(dataset, view)[-1:]))
+            for snapshot, item in view.snapshots.items():
+                if not item.is_retired:
+                    versions.add(find_snapshot_version(dataset, view, snapshot))
+        schemas += [dataset.schemas[version - 1] for version in filter(None, versions)]
+    return schemas
 
 
 def find_schema_content(dataset: Dataset, digest: bytes) -> bytes | None:
