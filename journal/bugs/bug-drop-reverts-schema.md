@@ -25,17 +25,36 @@ and returns. The earlier property had only `cases` axes on patients' columns, wh
 **Cost.** About 40 bytes per decision in a dataset with several schema versions. A histogram that was last requested
 before an extension was published no longer becomes free again at that site's drop.
 
+## An earlier network snapshot becomes current again
+
+**Symptom.** `site publish --make-current`, or a restore that lost a site's return and second drop, recreates an earlier
+combination of snapshots. Its id keeps its version, so a request counted 100 for 200, and its charge rose from 50 to 100.
+
+**Rejected.** Raising the id's version changes pinned counts. Admitting only unpinned requests under the later version
+fails too: the console estimates without a pin and submits with one, and `pin_snapshot` pins the current id. Those bodies
+equal a pin from before the extension byte for byte. So the later version needs another id, and an id hashes only the
+roster, the lineage and the snapshots.
+
+**Fix.** The coordinator proposes the active roster under a later version (`registry/roster_renewal.py`), and refuses new
+releases on the outdated id with 503 meanwhile. The code for returning rosters then keeps old pins, idempotency keys and
+pooled releases. It proposes nothing at a closed gate, where that would count as the repeat of a lost roster change.
+
+**Test.** `test_repeats_across_schemas.py` and `test_vocabulary_versions.py`. The new property fails for 6 of its 12 seeds without the
+fix, and passed 200 with it. 1,137 simulator seeds with extensions, drops and rollbacks never reached a renewal.
+
+**Cost.** One roster version and one audit event per site. On real processes, a client that sent a request every 10 ms saw
+no 503 (one run). While a member is down, new releases get 503 instead of 202. A vocabulary that is approved after a drop
+now applies without a rotation.
+
 ## What stays open
 
-If `site publish --make-current` recreates an earlier combination of snapshots, that network snapshot's id is the same, and
-it keeps its version until any site rotates. An id has to keep its meaning, since analysts pin it: raising its version
-would change pinned counts, and charge again for every histogram that was drawn on it. A look-up of each body under the
-later version is possible, and was not built; restrictions, margins, axis orders and estimates all read the network
-snapshot's version. A strict expected failure shows it.
+A renewal needs every member's standing approval, and no other proposed roster. A strict expected failure shows the bug
+without the former. Waiting for manual approvals would let one steward's `--make-current` stop a dataset's new releases for
+days. Pinning a roster without any approval would change what a site trusts the coordinator with.
+
+Until the renewal is active, a body that was saved on the outdated id gets that release, at no cost.
 
 By reading, a repair leaves a lower version on a network snapshot on which sites prepared a release, but committed none.
 
-A restore that loses a site's return and second drop has the same effect: the backup's network snapshot is current again. It
-was not attempted. Unpinned requests could be admitted under the later version, as [old pins](bug-pin-and-vocabulary.md) are
-under an earlier one, but a pin on that id would then inherit their form, and count other codes than before. A strict
-expected failure shows it.
+A lead that did not hold: that a release which 0.7.0 superseded onto a newer schema is charged again. Its successor has a
+subset of the same snapshots, and so no later version: 0 of 674 successors had one, after random drops and additions under rules 2.

@@ -27,4 +27,6 @@ comparison has no bound, so its sign was not factored again. It now follows the 
 
 **Cost.** While the sites' schemas differ, a new request that tests a category of events takes one more worker job. In a dataset
 that 0.8.0 created, a site that still runs 0.7.0 cannot check such a restriction. The coordinator refuses the request at no
-cost, and names the site that must upgrade. An unrestricted id would be a second draw and charge there.
+cost, and names the site that must upgrade. Sending that site the unrestricted id was tried and undone: it answered, but its
+charge rose from 50 to 100. Version 0.7.0 computes the id itself and accepts no other, so no answer avoids that. Giving such
+datasets the earlier lineage would keep the second charge after the upgrade too. A strict expected failure shows the refusal.

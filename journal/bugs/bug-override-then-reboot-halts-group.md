@@ -6,7 +6,9 @@ status advised emptying B and C, which loses the changes confirmed since the ove
 **Cause.** Since [the fix for abandoned restores](bug-abandoned-restore-without-reboot.md), A discards its entries only after the leader's commit in its
 current term. With C untrusted, that commit needs A.
 
-**Fix of the advice.** The status names A as the replica to empty.
+**Fix of the advice.** The status names no replica, and the runbook has the operator move a disk aside instead of deleting it. An earlier
+fix named A first, which loses confirmed changes if the override was abandoned: A has the same state in both cases. On real processes, the
+runbook's steps ended the halt in 1.9 s, with the analyst from after the override, and the ledgers agreed (one run).
 
 **Withdrawn.** A discarded its entries once a majority stored the leader's first entry, and one of that majority was trusted. That ended the halt, which the
 simulator showed in 22 of about 55,000 seeds. But it lost confirmed changes, [in two ways](bug-abandoned-disk-counts-as-trusted.md) and then
@@ -14,6 +16,6 @@ simulator showed in 22 of about 55,000 seeds. But it lost confirmed changes, [in
 
 **Rejected.** Asking whether the other history has a boot of A after the fork. That misses an abandoned override too.
 
-**Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_names_itself_*`, and the expected failures
+**Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_reports_the_conflict`, and the expected failures
 `test_replica_that_missed_an_override_rejoins_*`. Seed 118 of the simulator's `swarm` shows the halt, and is an expected failure in
 `tests/simulation/test_simulation.py`.

@@ -494,8 +494,8 @@ def _check_replaced_backup(
         )
     if loss:
         raise ValueError(
-            f"the ledger was rolled back, so it may not replace an earlier backup: it lacks {loss}, "
-            f"which {path} has; move that file and keep it, or name a new file"
+            f"the ledger was rolled back, so it may not replace an earlier backup: it lacks "
+            f"{loss}, which {path} has; move that file and keep it, or name a new file"
         )
 
 
