@@ -402,7 +402,7 @@ def test_failed_poll_keeps_the_release_id(start_server, status):
     server = start_server(*responses, *responses)
     with pytest.raises(errors.ReleasePending) as timeout:
         Client([server.url], "secret", timeout_s=600, retry_timeout_s=900).count("patients", rho=1)
-    with pytest.raises(errors.ApiError, match="release aa is pending") as failure:
+    with pytest.raises(errors.ApiError, match="release aa was pending") as failure:
         Client([server.url], "secret").count("patients", rho=1)
     assert timeout.value.release_id == failure.value.release_id == "aa"
 

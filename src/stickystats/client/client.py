@@ -511,11 +511,16 @@ class Client:
             except (Unavailable, RateLimited) as error:
                 if pending is None:
                     raise
-                # The release is durable. Without its id, the caller could only request it again.
-                timeout = ReleasePending(pending.id, pending.waiting_for)
+                # The id is unknown, and the 404 waits only for invited `sites`.
+                if error.sites and first_request[0] == "POST" and pending.id not in lost_ids:
+                    lost_ids.add(pending.id)
+                    (method, path, body, headers), pending = first_request, None
+                    continue
+                # Without the release's id, the caller could only request it again.
                 if deadline_s <= max(retry_deadline_s, time.monotonic()):
-                    raise timeout from error
-                error.release_id, error.args = pending.id, (f"{error}; {timeout}",)
+                    raise ReleasePending(pending.id, pending.waiting_for) from error
+                advice = f"release {pending.id} was pending, and `get_release` resumes the wait"
+                error.release_id, error.args = pending.id, (f"{error}; {advice}",)
                 raise
             if body is not None:
                 requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))

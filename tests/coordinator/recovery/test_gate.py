@@ -159,6 +159,7 @@ def test_unknown_release_waits_for_an_invited_site_after_any_rollback(
     command = commands.CancelRelease(ADMINISTRATOR, bytes(32))
     refusal = coordinator.submit(command).refusal
     assert refusal.code == "unavailable" and site in refusal.detail
+    assert refusal.sites == (site,)  # So a waiting client sends its request again.
     states = {item.name: item.state for item in describe_network(coordinator.machine, bool).sites}
     assert states[site] == ("disconnected" if is_restore else "invited")
     coordinator.apply_command(commands.RemoveSite(site))

@@ -54,10 +54,16 @@ class Gate:
             self.check_dataset(name)
 
     def check_unknown_release(self) -> None:
-        """Raise `Refused` while a repair can still recover a release that the log lacks."""
+        """Raise `Refused` while a repair can still recover a release that the log lacks.
+
+        The refusal has `sites` only if all of them have yet to join. A client whose
+        request is for a known dataset then sends it again, as after a 404.
+        """
         self.check_all_datasets()
-        if detail := describe_reporting_sites(self.list_reporting_sites()):
-            raise Refused("unavailable", detail)
+        if detail := describe_reporting_sites(names := self.list_reporting_sites()):
+            sites = filter(None, map(self._state.sites.get, names))
+            has_joined_site = any(site.authority for site in sites)
+            raise Refused("unavailable", detail, () if has_joined_site else tuple(names))
 
     def list_reporting_sites(self) -> list[str]:
         """Return the sites, in a roster or not, that can still report a lost release."""
