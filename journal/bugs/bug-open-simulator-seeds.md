@@ -147,10 +147,12 @@ The new rule names one payer, where the old one allowed several or none. It appl
 unsigned at every site, with no decision in the current log and no rollback of those sites. With `conflict_rate` raised to 0.9, it applied in
 178 of 883 seeds of four rollback presets, and held in each.
 
-One of those 883 seeds failed another check, and is **open**, with no directed test: 64140208 of `coordinator_and_site` at 5cbfb754, with that
+One of those 883 seeds failed another check, and is **open**: 64140208 of `coordinator_and_site` at 5cbfb754, with that
 rate. A cheating coordinator made a site abort two decided attempts, and the site forgot them. The coordinator's rollback reopened them, and the site's
 restore put them in doubt. An abort then kept their charges, but `resolve_doubt` marks only a remembered attempt as charged, so the reply listed them as refunded. So the site had charged 0.03, the
-coordinator showed 0.02, and the site refused a request with `budget_exceeded`. We did not check whether a later repair copies those charges.
+coordinator showed 0.02, and the site refused a request with `budget_exceeded`.
+`test_restored_charge_of_a_forgotten_attempt_is_reported_to_the_coordinator` shows it without a schedule, as a strict xfail. There, `network repair`
+copies the charge. The other sites must still remember their commits, or the abort refunds the doubt. No fix was attempted.
 
 ## Four seeds of 0.7.0
 
