@@ -16,7 +16,7 @@ unknown: 503 until the site returns with the document, and 404 if it is removed.
 recovered refusal would miss the two other cases.
 
 **Cost.** One more log entry in such a repair. If the absent site then denies its commit, the id gets 404 instead of the earlier refusal.
-If it denies the commit in the first repair, the id reads as cancelled although the second request cost quota. Both are open. A denial should
-clear the mark and store `rolled_back`; that was not tried.
+If it denies the commit in the first repair, the id reads as cancelled although the second request cost quota. Both were
+[fixed later](bug-denied-commit-has-no-outcome.md).
 
 **Tests.** `test_earlier_refusal_does_not_hide_a_lost_publication`, `test_published_release_is_not_reported_as_cancelled_after_a_drop`

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.commands import (
     Admit,
     CancelRelease,
     FinishRepair,
+    RecordDeniedCommits,
     RecoverCancellations,
     SetToken,
 )
@@ -100,7 +101,7 @@ class RecoveryChecker:
 
     def __init__(self, world):
         self._world = world
-        self._requested_cancellations = set()  # Id, release id and analyst, in any history.
+        self._requested_cancellations = {}  # Times, by id, release id and analyst, in any history.
         self._expected_refusals = {}  # By release id and analyst: the pending request's sequence.
 
     def clear_expectations(self):
@@ -108,12 +109,11 @@ class RecoveryChecker:
 
     def inspect_command(self, command, state, archive):
         if isinstance(command, CancelRelease):
-            self._requested_cancellations.update(
-                (item.cancellation_id, item.release_id, item.analyst)
-                for item in list_cancellations(state)
-                if item.release_id == command.release_id
-                and command.analyst in (item.analyst, ADMINISTRATOR)
-            )
+            for item in list_cancellations(state):
+                is_requested = command.analyst in (item.analyst, ADMINISTRATOR)
+                if is_requested and item.release_id == command.release_id:
+                    key = (item.cancellation_id, item.release_id, item.analyst)
+                    self._requested_cancellations.setdefault(key, self._world.scheduler.now_ms)
         elif isinstance(command, Admit) and self._expected_refusals:
             for release_id, request in state.requests.items():
                 is_deferred = command.analyst in request.delivery.deferred_cancellations
@@ -123,6 +123,9 @@ class RecoveryChecker:
         elif isinstance(command, RecoverCancellations):
             for item in command.cancellations:
                 self._inspect_recovery(item, state)
+        elif isinstance(command, RecordDeniedCommits):
+            for commit in command.commits:
+                self._inspect_denial(commit, archive)
         elif isinstance(command, FinishRepair) and command.epoch == state.epoch:
             for site in command.sites:
                 entry = self._world.sites[site].history.entries[-1]
@@ -143,6 +146,22 @@ class RecoveryChecker:
             )
             message = f"P4: the recovered cancellation of {analyst} had no effect"
             require(request or not is_retryable, message)
+
+    def _inspect_denial(self, commit, archive):
+        """A cancellation ends only the requests that precede it."""
+        self._world.counters["commit denied"] += 1
+        attempts = self._world.models[commit.dataset].attempts
+        attempt, key = attempts[commit.attempt], (commit.release_id, commit.payer)
+        chain = filter(None, map(attempts.get, (commit.attempt, *attempt.call.supersedes)))
+        is_decided = any(item.is_decided for item in chain)
+        is_payer = is_decided and (attempt.call.release_id, attempt.call.analyst) == key
+        require(is_payer, f"P4: no log decided attempt {commit.attempt} for {commit.payer}")
+        if all(
+            time_ms <= attempt.started_ms
+            for item, time_ms in self._requested_cancellations.items()
+            if item[1:] == key and archive.has_cancellation(item[0])
+        ):
+            self._expected_refusals.pop(key, None)
 
     def _inspect_recovery(self, item, state):
         self._world.counters["cancellation recovered"] += 1

@@ -52,7 +52,7 @@ def ignore_cancellation(self, cancellation, refusal):
 
 def fabricate_cancellations(run, sites):
     for key, request in list(run.machine.state.requests.items()):
-        cancellation = Cancellation(key[:16], 0, request.dataset, key, request.analyst, ())
+        cancellation = Cancellation(key[:16], 0, request.dataset, key, request.analyst, (), 0)
         yield from run.submit_command(RecoverCancellations((cancellation,)))
 
 

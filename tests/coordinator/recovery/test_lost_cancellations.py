@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.recovery.repair.entries import DENIED_COMMIT_REFUSAL
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import is_outcome_unknown
-from stickystats.protocol.messages import Commit, Prepare
+from stickystats.protocol.messages import Abort, Commit, Prepare
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, FIRST, SECOND, add_pending_request
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, create_admit_command
@@ -16,6 +17,7 @@ from tests.support.repair import (
     finish_repair,
     get_quota_charges,
     request_as,
+    request_repair,
 )
 from tests.support.rollbacks import RestorableCoordinator
 
@@ -126,6 +128,7 @@ def test_earlier_refusal_does_not_hide_a_lost_publication(
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
     refusal = coordinator.submit(commands.CancelRelease("ada", release_id)).refusal
     assert refusal.code == "unavailable" and ABSENT_SITE in refusal.detail
+    assert not refusal.sites  # So a waiting client does not send its request again.
     assert is_outcome_unknown(coordinator.machine.get_visible_release(release_id))
     if is_site_removed:
         assert coordinator.submit(commands.RemoveSite(ABSENT_SITE)).refusal is None
@@ -215,17 +218,84 @@ def test_position_from_a_call_confirms_no_cancellation(coordinator):
     assert coordinator.application.is_sequence_logged(SITE_NAMES, log_sequence)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing clears `has_lost_commit`")
-def test_lost_commit_that_a_late_site_denies_has_an_outcome(coordinator):
-    release_id = add_pending_request(coordinator, "ada")
-    disks = coordinator.copy_disks()
-    cancel_release(coordinator, "ada", release_id)
+def cancel_and_commit_partly(coordinator):
+    """Return the id, and the disks from before the request, and around the cancellation."""
+    disks = [coordinator.copy_disks()]
+    with coordinator.withhold_calls(Prepare, ABSENT_SITE):
+        release_id = submit_call(coordinator, FIRST).release_id
+    disks.append(coordinator.copy_disks())
+    with coordinator.withhold_calls(Abort, ABSENT_SITE):
+        cancel_release(coordinator, "ada", release_id)
+        disks.append(coordinator.copy_disks())
     finish_repair(coordinator)
+    disks.append(coordinator.copy_disks())
     with coordinator.withhold_calls(Commit, ABSENT_SITE):
-        coordinator.submit(create_admit_command("ada", [FIRST]))
-        coordinator.settle_messages()
-    coordinator.boot_from_disks(disks, True, ABSENT_SITE, is_cold_start=False)
-    finish_repair(coordinator, ABSENT_SITE)
+        assert submit_call(coordinator, FIRST).release_id == release_id
+    return release_id, disks
+
+
+@pytest.mark.parametrize("silent_site", [None, ABSENT_SITE])
+@pytest.mark.parametrize("saved_step_count", range(4))
+def test_request_that_was_sent_again_and_partly_committed_is_retryable(
+    coordinator, saved_step_count, silent_site
+):
+    release_id, disks = cancel_and_commit_partly(coordinator)
+    coordinator.boot_from_disks(disks[saved_step_count], True, silent_site, is_cold_start=False)
+    finish_repair(coordinator, silent_site)
     finish_repair(coordinator)
     release = coordinator.machine.get_release(release_id)
-    assert get_quota_charges(coordinator, "ada") == ["0"] or not is_outcome_unknown(release)
+    assert not is_outcome_unknown(release)
+    assert select_refusal(release, "ada", False) == DENIED_COMMIT_REFUSAL
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+    assert coordinator.read_document(submit_call(coordinator, FIRST).release_id)
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+def test_key_of_a_partly_committed_request_keeps_its_snapshot(coordinator):
+    release_id, disks = cancel_and_commit_partly(coordinator)
+    coordinator.boot_from_disks(disks[1], is_restore=True)
+    finish_repair(coordinator)
+    coordinator.publish_snapshot(SITE_NAMES[0], "next")
+    assert submit_call(coordinator, FIRST).release_id == release_id
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+@pytest.mark.parametrize("saved_step_count", range(4))
+def test_denied_commit_does_not_undo_a_later_cancellation(coordinator, saved_step_count):
+    release_id, disks = cancel_and_commit_partly(coordinator)
+    coordinator.boot_from_disks(disks[saved_step_count], is_restore=True)
+    finish_repair(coordinator)
+    cancel_release(coordinator, "ada", release_id)
+    request_repair(coordinator)
+    assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+    for silent_site in (None, ABSENT_SITE):
+        coordinator.boot_from_disks(disks[saved_step_count], True, silent_site)
+        finish_repair(coordinator, silent_site)
+        finish_repair(coordinator)
+        assert not is_outcome_unknown(coordinator.machine.get_release(release_id))
+        assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+
+
+def test_denied_commit_of_another_payer_keeps_the_cancellation(coordinator):
+    release_id = add_pending_request(coordinator, "ada")
+    with coordinator.roll_back_on_exit():
+        cancel_release(coordinator, "ada", release_id)
+        finish_repair(coordinator)
+        with coordinator.withhold_calls(Commit, ABSENT_SITE):
+            request_as(coordinator, "ben", FIRST)
+    finish_repair(coordinator)
+    assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0", "0.1"]
+    assert get_refusal_code(coordinator, release_id, "ben") == "unavailable"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repair reads both reports")
+def test_denial_has_an_outcome_if_the_committing_sites_are_down(coordinator):
+    release_id, disks = cancel_and_commit_partly(coordinator)
+    coordinator.boot_from_disks(disks[1], True, ABSENT_SITE, is_cold_start=False)
+    finish_repair(coordinator, ABSENT_SITE)
+    committing_sites = {name: coordinator.sites.pop(name) for name in SITE_NAMES[:2]}
+    finish_repair(coordinator)
+    coordinator.sites |= committing_sites
+    finish_repair(coordinator)
+    assert not is_outcome_unknown(coordinator.machine.get_release(release_id))

@@ -8,6 +8,7 @@ from stickystats.coordinator.recovery.repair.cancellations import recover_cancel
 from stickystats.coordinator.recovery.repair.entries import (
     copy_releases,
     finish_repair,
+    record_denied_commits,
     record_lost_commits,
     request_repair,
 )
@@ -114,6 +115,8 @@ class RecoveryMachine(CoordinatorMachine):
                 recover_cancellations(self, command)
             case commands.RecordLostCommits():
                 record_lost_commits(self, command)
+            case commands.RecordDeniedCommits():
+                record_denied_commits(self, command)
             case commands.FinishRepair():
                 finish_repair(self.state, command)
                 self._retry_after_report()

@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 from stickystats.consensus.interface import Records
 from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.protocol.messages import (
+    Cancellation,
     Decision,
     EarlierPayer,
     Message,
@@ -38,7 +39,7 @@ _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
 _RECOVERED_NETWORKS = b"N"
 _EQUAL_ROSTERS, _ROSTER_SIZES, _MIXED_COUNTS = b"E", b"M", b"m"
-_ABORTED_KEYS, _CANCELLATION = b"F", b"x"
+_ABORTED_KEYS, _CANCELLATION, _CANCELLED_ATTEMPT = b"F", b"x", b"V"
 _SOURCE, _PAYERS = b"Y", b"P"
 _REOPENED_PAYER, _ABANDONED = b"H", b"U"
 _ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
@@ -546,8 +547,17 @@ class Archive:
     def has_cancellation(self, cancellation_id: bytes) -> bool:
         return self._records.get(_CANCELLATION + cancellation_id) is not None
 
-    def put_cancellation(self, cancellation_id: bytes) -> None:
-        self._records.put(_CANCELLATION + cancellation_id, b"")
+    def get_last_cancelled_attempt(self, release_id: bytes, analyst: str) -> int:
+        """Return the highest `Cancellation.last_attempt` of `analyst` for the release, or 0."""
+        record = self._records.get(_CANCELLED_ATTEMPT + release_id + analyst.encode())
+        return int.from_bytes(record or b"")
+
+    def put_cancellation(self, cancellation: Cancellation) -> None:
+        self._records.put(_CANCELLATION + cancellation.cancellation_id, b"")
+        release_id, analyst = cancellation.release_id, cancellation.analyst
+        previous_number = self.get_last_cancelled_attempt(release_id, analyst)
+        number = max(previous_number, cancellation.last_attempt)
+        self._records.put(_CANCELLED_ATTEMPT + release_id + analyst.encode(), number.to_bytes(8))
 
     def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
         """Record released `key_groups` for `rebind_key_groups`."""

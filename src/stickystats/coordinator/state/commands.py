@@ -414,6 +414,19 @@ class RecordLostCommits(Message, frozen=True, tag=380):
     release_ids: tuple[bytes, ...]
 
 
+class DeniedCommit(Message, frozen=True):
+    dataset: str
+    release_id: bytes
+    attempt: int
+    payer: str  # Of the attempt's signed decision.
+
+
+class RecordDeniedCommits(Message, frozen=True, tag=400):
+    """Some sites have committed these lost attempts, and others report that they have not."""
+
+    commits: tuple[DeniedCommit, ...]
+
+
 class RecoveredRelease(Message, frozen=True):
     network_snapshot_id: bytes
     definitions: tuple[bytes, ...]
@@ -475,6 +488,7 @@ Command = (
     | FinishRepair
     | RecoverCancellations
     | RecordLostCommits
+    | RecordDeniedCommits
     | RecoverReleases
     | FinishRecovery
     | InviteSite

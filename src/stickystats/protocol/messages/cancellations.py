@@ -22,6 +22,7 @@ class Cancellation(Message, frozen=True):
     analyst: Name
     # The latest calls that sent the request. A late copy of one must not start it again.
     call_ids: Annotated[tuple[CallId, ...], msgspec.Meta(max_length=MAX_CANCELLED_CALLS)]
+    last_attempt: Number  # The coordinator's, at that entry. A higher one is of a later request.
     signature: ShortDigest = b""  # The coordinator's. It is empty in the coordinator's own state.
 
 

@@ -1,16 +1,20 @@
 """Applies the repair's log entries to the coordinator's replicated state."""
 
 from collections import Counter, defaultdict
+from functools import partial
 from itertools import chain
 
 from msgspec.structs import replace
 
 from stickystats.coordinator.state.accounting.budgets import SiteAmounts
+from stickystats.coordinator.state.admission.refusals import select_refusal
 from stickystats.coordinator.state.archive import Network, NetworkRecord, RefusedRelease, Saved
 from stickystats.coordinator.state.commands import (
     CopiedRelease,
     CopyReleases,
+    DeniedCommit,
     FinishRepair,
+    RecordDeniedCommits,
     RecordLostCommits,
     SettleAttempts,
 )
@@ -22,6 +26,12 @@ from stickystats.coordinator.state.request_parts import QuotaReservation, Record
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, NO_PAYER, Refusal
 from stickystats.query.identity import get_statistic_id, hash_fields
+
+DENIED_COMMIT_REFUSAL = Refusal(
+    "unavailable",
+    "the coordinator was rolled back after some sites had committed the request, and they keep "
+    "their charge; send it again, which charges no draw twice",
+)
 
 
 def start_repair(state: CoordinatorState) -> None:
@@ -104,6 +114,53 @@ def record_lost_commits(machine: CoordinatorMachine, command: RecordLostCommits)
             request.delivery.has_lost_commit = True
         elif isinstance(release := machine.archive.get_release(release_id), RefusedRelease):
             machine.archive.put_refusal(release_id, replace(release, has_lost_commit=True))
+
+
+def needs_denial(machine: CoordinatorMachine, commit: DeniedCommit) -> bool:
+    """Return whether the payer would read 404, or a cancellation of an earlier request."""
+    release, payer = machine.get_release(commit.release_id), commit.payer
+    if isinstance(release, RefusedRelease):
+        is_marked = release.has_lost_commit
+        is_cancelled = select_refusal(release, payer, False).code == "cancelled"
+    elif isinstance(release, Request) and not release.is_decided:
+        delivery, is_open = release.delivery, machine.state.datasets[release.dataset].is_open
+        is_marked = delivery.has_lost_commit
+        is_cancelled = not is_open and (
+            payer in delivery.deferred_cancellations
+            or all(item.analyst != payer for item in release.active_requesters)
+        )
+    else:
+        return False
+    return is_marked or (is_cancelled and not _has_later_cancellation(machine, commit))
+
+
+def _has_later_cancellation(machine: CoordinatorMachine, commit: DeniedCommit) -> bool:
+    number = machine.archive.get_last_cancelled_attempt(commit.release_id, commit.payer)
+    return number >= commit.attempt
+
+
+def record_denied_commits(machine: CoordinatorMachine, command: RecordDeniedCommits) -> None:
+    """Clear `has_lost_commit`, and let the payer retry unless a later cancellation is logged."""
+    for commit in filter(partial(needs_denial, machine), command.commits):
+        release, payer = machine.get_release(commit.release_id), commit.payer
+        is_retryable = not _has_later_cancellation(machine, commit)
+        refusals = {payer: DENIED_COMMIT_REFUSAL} if is_retryable else {}
+        if isinstance(release, Request):
+            with machine.admission.queue.update_request(release):
+                delivery = release.delivery
+                delivery.has_lost_commit = False
+                delivery.personal_refusals = delivery.personal_refusals | refusals
+                names = delivery.deferred_cancellations
+                delivery.deferred_cancellations = tuple(x for x in names if x not in refusals)
+        elif isinstance(release, RefusedRelease):
+            release = replace(
+                release,
+                personal_refusals=release.personal_refusals | refusals,
+                requesters=tuple(dict.fromkeys([*release.requesters, *refusals])),
+                dataset=release.dataset or commit.dataset,
+                has_lost_commit=False,
+            )
+            machine.archive.put_refusal(commit.release_id, release)
 
 
 def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:

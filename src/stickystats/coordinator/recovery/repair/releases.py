@@ -17,6 +17,7 @@ from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRe
 from stickystats.coordinator.recovery.repair.entries import (
     has_outdated_refusal,
     has_uncharged_draws,
+    needs_denial,
 )
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
 from stickystats.coordinator.recovery.repair.run import RepairRun
@@ -27,7 +28,13 @@ from stickystats.coordinator.recovery.repair.tasks import (
     wait_for_result,
 )
 from stickystats.coordinator.state.archive import Redirect, Saved
-from stickystats.coordinator.state.commands import CopiedRelease, CopyReleases, RecordLostCommits
+from stickystats.coordinator.state.commands import (
+    CopiedRelease,
+    CopyReleases,
+    DeniedCommit,
+    RecordDeniedCommits,
+    RecordLostCommits,
+)
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.protocol import repair_messages as recovery
 from stickystats.query.statistics.codec import decode_without_filter
@@ -66,15 +73,16 @@ class ReleaseCopier:
         self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
         self._timeout_causes: dict[tuple[str, str], str] = {}  # Of repeats, by site and dataset.
         self._committed_ids: set[bytes] = set()  # Of lost releases that no site has denied.
+        self._denied_commits: list[DeniedCommit] = []
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
 
     def copy_releases(self, sites: list[str], ready_sites: list[str]) -> Task[None]:
-        """The other `ready_sites` are read only if one of `sites` has a lost commit."""
+        """The other `ready_sites` are read only if one of `sites` has or can deny a lost commit."""
         reader = self._reader
         yield from reader.list_commits(sites)
         for site in sites[:1]:  # The other members of its rosters have the same ones.
             yield from self._networks.list_networks(site)
-        if reader.releases:
+        if reader.releases or not set(sites).isdisjoint(self._state.awaited_sites):
             yield from reader.list_commits(ready_sites)
         if reader.needs_archived_events:
             self._reader = CommitReader(self._run, skips_archived_events=False)
@@ -114,6 +122,11 @@ class ReleaseCopier:
         for start in range(0, len(release_ids), MAX_ENTRY_RELEASE_IDS):
             batch = tuple(release_ids[start : start + MAX_ENTRY_RELEASE_IDS])
             yield from self._run.submit_command(RecordLostCommits(batch))
+        denied = (item for item in self._denied_commits if item.release_id not in committed_ids)
+        commits = list(filter(partial(needs_denial, self._run.machine), denied))
+        for start in range(0, len(commits), MAX_ENTRY_RELEASE_IDS):
+            command = RecordDeniedCommits(tuple(commits[start : start + MAX_ENTRY_RELEASE_IDS]))
+            yield from self._run.submit_command(command)
 
     def _copy_window(self, window: list[LostRelease], postponed: _Groups) -> Task[None]:
         reader = self._reader
@@ -177,7 +190,9 @@ class ReleaseCopier:
             denying_sites := missing_sites
             & reader.listed_sites - run.failed_sites - reader.truncated_sites
         ):
-            self._committed_ids.discard(lost.release_id)
+            if lost.release_id in self._committed_ids:
+                self._committed_ids.remove(lost.release_id)
+                self._denied_commits += _list_denied_commits(lost)
             if denying_sites <= reader.sites_with_lost_time:
                 run.add_notice(
                     f"{min(denying_sites)} was rolled back too, and lacks commits that other sites "
@@ -326,6 +341,17 @@ class ReleaseCopier:
             positions = {link.name: link.position for link in links if link.position is not None}
             command = CopyReleases(positions, tuple(entries))
             yield from self._run.submit_command(command, links[0].name if len(links) == 1 else None)
+
+
+def _list_denied_commits(lost: LostRelease) -> list[DeniedCommit]:
+    """Return the last signed attempt of each payer, so that no site can undo a cancellation."""
+    records = sorted(lost.records.values(), key=lambda record: record.attempt)
+    records_by_payer = {record.decision.payer: record for record in records if record.decision}
+    return [
+        DeniedCommit(record.dataset, lost.release_id, record.attempt, payer)
+        for payer, record in records_by_payer.items()
+        if payer
+    ]
 
 
 def _split_batches(copies: list[_Copy]) -> Iterator[list[_Copy]]:

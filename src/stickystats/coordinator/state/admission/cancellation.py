@@ -188,13 +188,14 @@ class Cancellations:
         call_ids: Mapping[str, tuple[bytes, ...]],
     ) -> None:
         position = (self._state.log_chain_hash, self._state.log_sequence.to_bytes(8))
+        last_attempt = self._state.last_attempt
         for analyst in analysts:
             digest = hash_fields("cancellation", *position, analyst.encode())
-            fields = (dataset, release_id, analyst, call_ids.get(analyst, ()))
+            fields = (dataset, release_id, analyst, call_ids.get(analyst, ()), last_attempt)
             self._append_cancellation(Cancellation(digest[:SHORT_DIGEST_BYTES], 0, *fields))
 
     def _append_cancellation(self, cancellation: Cancellation) -> None:
-        self._archive.put_cancellation(cancellation.cancellation_id)
+        self._archive.put_cancellation(cancellation)
         cancellation = replace(cancellation, log_sequence=self._state.log_sequence, signature=b"")
         append_cancellations(self._state.cancellations, [cancellation])
 
