@@ -11,7 +11,7 @@ from stickystats.cluster.network import init_network
 from stickystats.cluster.node import check_node_files
 from stickystats.cluster.provisioning.groups import read_authority, write_credentials
 from stickystats.runtime.config import ConfigError
-from stickystats.runtime.net.certificates import create_authority, issue_certificate
+from stickystats.runtime.net.certificates import create_authority, get_expiry, issue_certificate
 from stickystats.runtime.net.revocations import Revocations, RevocationStore, create_revocation_list
 from tests.support import ages
 from tests.support.network import run_command, wait_until
@@ -100,6 +100,21 @@ def test_restart_refuses_a_broken_key_and_status_shows_a_near_expiry(network):
     status = run_command("cluster", "status", site_directory).stdout
     assert "site-01-r1: the replica certificate is valid until" in status
     assert "site-01-r2: the" not in status
+
+
+def test_status_shows_the_certificate_in_use_if_a_renewed_key_is_missing(network):
+    name, group_directory = "site-01-r1", network.directory / "site-01"
+    config = network.nodes[name].config
+    authority = read_authority(group_directory)
+    credentials = issue_certificate(authority, "site-01", name, lifetime=timedelta(days=3))
+    write_credentials(credentials, config.certificate_file, config.key_file)
+    old_key = config.key_file.read_bytes()
+    assert str(config.key_file) in run_command("certificates", "renew", group_directory).stdout
+    config.key_file.write_bytes(old_key)
+    network.stop_node(name)
+    network.start_all()
+    [status] = [it for it in get_cluster_status(group_directory) if it.name == name]
+    assert status.details["certificate_expiry_s"] == get_expiry(credentials.certificate).timestamp()
 
 
 def test_store_merges_the_lists_of_the_group_authority(tmp_path):

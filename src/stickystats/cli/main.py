@@ -1,6 +1,7 @@
 """The `stickystats` command. Only the modules that the command line needs are imported."""
 
 import gc
+import io
 import os
 import sys
 from collections import Counter
@@ -90,6 +91,7 @@ def create_app(command: str | None = None) -> typer.Typer:
 def main() -> None:
     """Run a command. An expected failure prints one line and exits with status 1."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS; skip its threads.
+    _buffer_output()
     try:
         create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="stickystats")
     except Exception as error:
@@ -99,6 +101,15 @@ def main() -> None:
         sys.exit(1)
     finally:
         gc.freeze()  # Collecting every imported module at exit takes about 40 ms.
+
+
+def _buffer_output() -> None:
+    """With `PYTHONUNBUFFERED`, `print` drops the rest of a write that a signal interrupts."""
+    stream = sys.stdout
+    if isinstance(raw_stream := getattr(stream, "buffer", None), io.FileIO):
+        sys.stdout = io.TextIOWrapper(
+            io.BufferedWriter(raw_stream), stream.encoding, stream.errors, line_buffering=True
+        )
 
 
 def _print_version(is_requested: bool) -> None:

@@ -22,7 +22,12 @@ from stickystats.runtime.commitments import CommitmentServer
 from stickystats.runtime.config import NodeConfig, load_node_config, write_config
 from stickystats.runtime.host import Host
 from stickystats.runtime.interpreter import take_next_interpreter
-from stickystats.runtime.net.certificates import find_oldest_issuer, get_expiry, list_fingerprints
+from stickystats.runtime.net.certificates import (
+    find_oldest_issuer,
+    get_expiry,
+    list_fingerprints,
+    read_certificate_in_use,
+)
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.net.transport import Transport
 
@@ -91,11 +96,15 @@ class OperationsServer:
         self._start_time_s = time.time()
         # Read now, because a renewal replaces the files while the old certificates are in use.
         files = {
-            "replica": config.certificate_file,
-            "api": config.api_certificate_file,
-            "authority": config.authority_file,
+            "replica": (config.certificate_file, config.key_file),
+            "api": (config.api_certificate_file, config.api_key_file),
+            "authority": (config.authority_file, None),
         }
-        contents = {name: path.read_bytes() for name, path in files.items() if path}
+        contents = {
+            name: read_certificate_in_use(path, key_path)
+            for name, (path, key_path) in files.items()
+            if path
+        }
         self._expiry_times_s = {name: get_expiry(pem).timestamp() for name, pem in contents.items()}
         authorities = contents.pop("authority")
         self._authorities = {

@@ -34,8 +34,8 @@ def list_certificates(directory: GroupDirectory) -> None:
 def renew_certificates(directory: GroupDirectory) -> None:
     """Issue new keys and certificates. The old ones stay valid until they expire."""
     leaves = credentials.renew_certificates(directory)
-    print("Renewed these, with their keys; copy them to the machines that use them:")
-    print(*(f"  {leaf.certificate_file}" for leaf in leaves), sep="\n")
+    print("Renewed these files; copy them to the machines that use them:")
+    print(*(f"  {leaf.certificate_file}\n  {leaf.key_file}" for leaf in leaves), sep="\n")
     print(f"Then: stickystats cluster restart {directory}")
 
 

@@ -104,7 +104,7 @@ def extend_schema(
     vocabulary: VocabularyOption = None,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
-    """Offer a schema version that adds columns, category values or code declarations."""
+    """Offer a schema version that adds tables, columns or values, or sets codes or limits."""
     schema, client = load_schema(schema_file), OperatorClient(directory, timeout_s)
     client.extend_schema(schema, vocabulary)
     _print_dataset(client.get_dataset(schema.dataset))

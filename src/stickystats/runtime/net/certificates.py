@@ -10,6 +10,7 @@ import secrets
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import NamedTuple
 
 from cryptography import x509
@@ -96,6 +97,14 @@ def match_keys(certificates: bytes, keys: bytes) -> list[Credentials]:
                 if has_matching_key(credentials):
                     matches.append(credentials)
     return matches
+
+
+def read_certificate_in_use(certificate_file: Path, key_file: Path | None) -> bytes:
+    """Return the certificate that TLS presents: the key file's copy if only that has its key."""
+    certificate = certificate_file.read_bytes()
+    key = key_file.read_bytes() if key_file else b""
+    matches = match_keys(certificate + b"\n" + key, key)
+    return matches[0].certificate if matches else certificate
 
 
 def has_subject(certificate: bytes, group: str, name: str) -> bool:

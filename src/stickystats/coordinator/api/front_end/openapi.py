@@ -30,7 +30,11 @@ from stickystats.privacy.default_margin import DefaultMargin
 from stickystats.protocol.concepts import MAX_CONCEPT_LIMIT, RELATIONS, ConceptList
 from stickystats.protocol.library import COLLECTIONS, ItemKind, ItemPage, ItemVersion
 from stickystats.protocol.totals import FULL_VIEW, VIEWS
-from stickystats.runtime.config import AXIS_INDEXES_HEADER, CODE_WARNINGS_HEADER
+from stickystats.runtime.config import (
+    AXIS_INDEXES_HEADER,
+    CODE_WARNINGS_HEADER,
+    MOVED_REPLICAS_HEADER,
+)
 
 Schema = dict[str, Any]
 
@@ -63,6 +67,16 @@ _AXIS_INDEXES = {
 }
 _CODE_WARNINGS = {
     "description": "JSON: the estimate's first warnings about codes.",
+    "required": False,
+    "schema": STRING,
+}
+_MISSING_SITES = {
+    "description": "The comma-separated sites that a standing approval left out of the release.",
+    "required": False,
+    "schema": STRING,
+}
+_MOVED_REPLICAS = {
+    "description": "URL-encoded: the API origin of each replaced replica, by its name.",
     "required": False,
     "schema": STRING,
 }
@@ -353,6 +367,10 @@ def _describe_operation(operation: _Operation) -> Schema:
             headers = fields["responses"][status].setdefault("headers", {})
             headers[AXIS_INDEXES_HEADER] = _AXIS_INDEXES
             headers[CODE_WARNINGS_HEADER] = _CODE_WARNINGS
+    if operation.name in ("createRelease", "getRelease"):
+        success.setdefault("headers", {})["Missing-Sites"] = _MISSING_SITES
+    for response in fields["responses"].values():
+        response.setdefault("headers", {})[MOVED_REPLICAS_HEADER] = _MOVED_REPLICAS
     return fields
 
 
