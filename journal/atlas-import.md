@@ -48,8 +48,8 @@ A difference counts as a tie only if some other choice among same-day events in 
 eras for that person exactly. Both generators put many events on one day. Circe's port failed on 27 further random
 definitions, which count the visits of condition eras or visit details; those are now refused.
 
-Three differences remain that these data cannot show. A concept of a set that the vocabulary lacks matches its own
-events here, and none in Circe. Excluding an empty concept set drops events with a null here, and keeps them in Circe.
+Two differences remain that these data cannot show. A concept of a set that the vocabulary lacks [matches its own
+events here](bugs/bug-atlas-empty-exclusion.md), and none in Circe.
 Older versions of Circe test `DrugEra.GapDays` against the bounds of `EraLength`; the import uses its own, as the
 port does.
 

@@ -281,7 +281,6 @@ def test_concept_that_the_vocabulary_lacks_matches_no_event(monkeypatch):
     assert [start for start, _ in list_eras(build_definition(CONDITION))] == [495]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion drops every null")
 def test_exclusion_of_an_empty_concept_set_keeps_events_with_a_null():
     definition = build_definition(build_drug(RouteConceptCS={"CodesetId": 2, "IsExclusion": True}))
     definition["ConceptSets"][2]["expression"]["items"] = []

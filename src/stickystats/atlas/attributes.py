@@ -93,13 +93,16 @@ class SelectionTest:
 
     subject: str
 
-    def translate_value(self, value: object, sets: CodeSetCollector) -> str:
+    def translate_value(self, value: object, sets: CodeSetCollector) -> str | None:
         selection = convert_json(value, ConceptSetSelection)
+        # Circe's inner joins distinguish a missing visit or care site from a null in its row.
+        is_joined = self.subject in ("e.visit_code", "e.place_of_service")
         if selection.codeset_id is not None:
+            if selection.is_exclusion and not is_joined and sets.is_empty(selection.codeset_id):
+                return None  # In SQL, a null satisfies NOT IN of no rows.
             test = ConceptSetTest(self.subject).translate_value(selection.codeset_id, sets)
             return exclude_concepts(self.subject, test) if selection.is_exclusion else test
-        # Circe's inner joins distinguish a missing visit or care site from a null in its row.
-        if selection.is_exclusion and self.subject in ("e.visit_code", "e.place_of_service"):
+        if selection.is_exclusion and is_joined:
             raise InvalidRequest("`IsExclusion` without `CodesetId` is not supported here")
         return "NOT " * bool(selection.is_exclusion) + _format_presence_test(self.subject)
 

@@ -23,8 +23,7 @@ class CodeSetCollector:
 
     def add_concept_set(self, set_id: int) -> str:
         """Return the name of the code set."""
-        if (concept_set := self._concept_sets.get(set_id)) is None:
-            raise InvalidRequest(f"ConceptSets has no set with id {set_id}")
+        concept_set = self._get_concept_set(set_id)
         words = re.findall("[a-z0-9]+", (concept_set.name or "").lower())
         name = "_".join([f"set{set_id}", *words])[:_MAX_NAME_LENGTH]
         if name not in self.code_sets:
@@ -41,6 +40,15 @@ class CodeSetCollector:
         name = self._list_names.setdefault(tuple(codes), f"concepts{len(self._list_names) + 1}")
         self.code_sets[name] = {"codes": codes, "allow_unknown": True}
         return name
+
+    def is_empty(self, set_id: int) -> bool:
+        """Return whether the concept set includes no item."""
+        return all(item.is_excluded for item in self._get_concept_set(set_id).expression.items)
+
+    def _get_concept_set(self, set_id: int) -> ConceptSet:
+        if (concept_set := self._concept_sets.get(set_id)) is None:
+            raise InvalidRequest(f"ConceptSets has no set with id {set_id}")
+        return concept_set
 
 
 def _translate_items(items: list[ConceptSetItem], is_mapped: bool = False) -> dict[str, Any]:

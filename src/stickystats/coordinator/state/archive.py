@@ -225,6 +225,9 @@ class Archive:
         roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
         return list(filter(None, map(self.find_roster, sorted(roster_ids))))
 
+    def list_network_ids(self) -> list[bytes]:
+        return [key.removeprefix(_NETWORK) for key, _ in self._records.scan(_NETWORK)]
+
     def _read_equal_roster_ids(self, roster_id: bytes) -> tuple[bytes, ...]:
         members_id = self._records.get(_EQUAL_ROSTERS + roster_id)
         return tuple(self._list_roster_ids(members_id)) if members_id else ()

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from stickystats.coordinator.recovery.repair.networks import NetworkFinder
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.document import expand_document
@@ -135,3 +136,13 @@ def test_pooled_pin_does_not_move_to_an_older_roster(coordinator, lost_pin, pool
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair activates no roster")
 def test_pooled_pin_of_a_lost_roster_is_answered(pooled_outcome):
     assert pooled_outcome.refusal is None
+
+
+def test_release_returns_if_only_the_archive_has_its_network_snapshot(coordinator, monkeypatch):
+    """As sites of version 0.1.0, these list no network snapshot."""
+    monkeypatch.setattr(NetworkFinder, "list_networks", lambda *_: iter(()))
+    with coordinator.roll_back_on_exit():
+        release_id = request_release(coordinator)
+        expected_document = coordinator.read_document(release_id)
+        coordinator.publish_snapshot(SITE_NAMES[0], "s1")
+    assert coordinator.read_document(release_id) == expected_document

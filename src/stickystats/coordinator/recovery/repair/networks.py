@@ -1,6 +1,7 @@
-"""Finds the network snapshot that a release id hashes, among those that the sites have used."""
+"""Finds the network snapshot that a release id hashes, among the sites' and the archive's."""
 
 from collections import defaultdict
+from functools import cached_property
 from typing import NamedTuple
 
 from stickystats.coordinator.recovery.repair.commits import LostRelease
@@ -60,7 +61,17 @@ class NetworkFinder:
                     if found := (yield from self._record_network(site, network_id, used)):
                         return found
                     break
+        for network_id in self._archived_ids:  # Sites of version 0.1.0 recorded none.
+            if get_release_id(network_id, statistic_ids) == release_id:
+                network = archive.get_network(network_id)
+                has_member = network.snapshots_by_site.items() & snapshots.items()
+                if network.record.dataset == name and has_member:
+                    return FoundNetwork(network_id, network.snapshots_by_site)
         return None
+
+    @cached_property
+    def _archived_ids(self) -> list[bytes]:
+        return self._run.machine.archive.list_network_ids()
 
     def list_networks(self, site: str) -> Task[None]:
         """Also record them, since a request can pin one that has no committed release."""
