@@ -17,4 +17,5 @@ the wrong analyst.
 
 **Test.** The last two in `tests/simulation/test_previous_version.py`. The earlier ones only upgrade, so no replica returned to version 7.
 
-**Cost.** After the coordinator's failover, a site's pending event and a cancellation's confirmation wait for one more status.
+**Cost.** After the coordinator's failover, a site's pending event and a cancellation's confirmation wait for one more status. The fix broke cancellations at followers:
+see `bug-follower-never-confirms-cancellation.md`.

@@ -48,6 +48,15 @@ def test_requests_that_are_cancelled_during_an_outage_cost_nothing(create_networ
     check_problem(network.get_release(ids[3]), 409, "cancelled")
 
 
+def test_each_coordinator_follower_confirms_a_cancellation(create_network):
+    network = create_network(replica_count=1, coordinator_count=3)
+    network.publish_all()
+    network.kill_node(*network.get_names("site-02"))
+    for age, node in enumerate(network.get_followers("coordinator"), 1):
+        release_id = check_pending(network.request_release([build_count(age, "0.1")], 0))["id"]
+        assert network.call_api("DELETE", f"/v1/releases/{release_id}", node=node).status == 204
+
+
 def test_waiting_call_of_a_revoked_token_gets_no_document(create_network):
     network = create_network(replica_count=1, coordinator_count=1)
     network.publish_all()

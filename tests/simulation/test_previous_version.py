@@ -13,7 +13,7 @@ from stickystats.protocol.state_format import LAST_LEGACY_STATE_FORMAT
 from stickystats.site.state import commands as site_commands
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, SECOND, add_pending_request
 from tests.simulation import hosts, upgrades
-from tests.simulation.direct import DirectGroup
+from tests.simulation.direct import COORDINATOR_PEER, DirectGroup
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.simulation.profile import PRESETS
 from tests.simulation.scheduler import require
@@ -122,3 +122,18 @@ def test_status_on_a_new_connection_loses_no_field_and_repeats_no_cancellation()
         type(site_commands.decode_entry(entry)) for entry in network.sites[ABSENT_SITE].log
     ]
     assert entry_types.count(site_commands.SaveCancellations) == 1
+
+
+@pytest.mark.parametrize("follower_version", [7, 8])
+def test_follower_gets_cancellation_ids_only_with_version_8(follower_version):
+    network = RestorableCoordinator()
+    cancel_pending_request(network)
+    network.application.set_leadership(False)
+    network.protocol_version = follower_version
+    for site in network.sites.values():
+        site.application.set_connected(COORDINATOR_PEER, True)
+    network.settle_messages()
+    log_sequence = network.machine.state.log_sequence
+    is_logged = network.application.is_sequence_logged(network.sites, log_sequence)
+    assert is_logged == (follower_version == 8)
+    assert network.flush() == []

@@ -96,6 +96,7 @@ class Coordinator:
         self._site_offer_versions: dict[str, int] = {}
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
+        self._version_notices: dict[Peer, bytes] = {}
         self.driver: Driver | None = None  # Present while this replica leads.
         self.repairs: RepairScheduler | None = None  # Likewise.
         self.machine: RecoveryMachine
@@ -366,6 +367,8 @@ class Coordinator:
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
         output += self._slice_caller.take_messages(self._now_ms)
+        output += self._version_notices.items()
+        self._version_notices.clear()
         if self.driver is None or not self._has_incarnation():
             return output
         self._adopt_rules()
@@ -410,8 +413,10 @@ class Coordinator:
         self._collector.remove_expired_replies(link.name, self._now_ms)
         previous = (link.peer, link.term, link.leader_nonce, link.fence_id)
         was_up = link.is_up(self._now_ms)
-        if not link.accept_status(peer, status, self._now_ms) or self.driver is None:
+        if not link.accept_status(peer, status, self._now_ms):
             return
+        if self.driver is None:
+            return self._request_cancellation_ids(peer, link)
         is_unchanged = previous == (peer, status.term, status.leader_nonce, link.fence_id)
         if status.is_serving and not (was_up and is_unchanged):
             self.driver.on_link_up(link)
@@ -423,6 +428,13 @@ class Coordinator:
         self._record_versions(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
+
+    def _request_cancellation_ids(self, peer: Peer, link: Link) -> None:
+        """A site omits them until it knows this connection's version; see `is_sequence_logged`."""
+        is_missing = self.machine.state.cancellations and link.last_cancellation_ids is None
+        if is_missing and self._get_shared_version(link) >= 8:
+            notice = messages.VersionNotice(self._group.protocol_version)
+            self._version_notices[peer] = encode(notice)
 
     def _adopt_rules(self) -> None:
         rules_version = get_rules_version(self._group.protocol_version)

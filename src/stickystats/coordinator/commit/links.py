@@ -64,7 +64,7 @@ class Link:
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     fence_id: bytes = b""  # As the site reports it.
     log_sequence: int = 0  # Of the coordinator's log position that the site has logged.
-    last_cancellation_ids: dict[str, bytes] | None = None  # Reported after an acknowledgement.
+    last_cancellation_ids: dict[str, bytes] | None = None  # None in the format of version 7.
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
     package_version: str | None = None
     protocol_version: int = 0  # Of the latest status. Messages to the site must be valid in it.

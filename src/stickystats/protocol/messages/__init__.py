@@ -24,14 +24,14 @@ from stickystats.protocol.messages.history import (
     RecoveryQuery,
 )
 from stickystats.protocol.messages.status import *  # noqa: F403
-from stickystats.protocol.messages.status import Acknowledgement, Status
+from stickystats.protocol.messages.status import Acknowledgement, Status, VersionNotice
 from stickystats.protocol.roster import Roster
 from stickystats.query.identity import hash_fields
 
 logger = logging.getLogger(__name__)
 
 
-CoordinatorMessage = Call | Acknowledgement | HistoryPage | RecoveryQuery
+CoordinatorMessage = Call | Acknowledgement | HistoryPage | RecoveryQuery | VersionNotice
 SiteMessage = Reply | Status | HistoryQuery | RecoveryAnswer
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -171,3 +171,9 @@ class Acknowledgement(Message, frozen=True, tag=2):
     protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
     leader_nonce: Since8[LeaderNonce] = b""  # Of the `Status` that it answers.
     cancellations: Since8[tuple[Cancellation, ...]] = ()  # After its `last_cancellation_ids`.
+
+
+class VersionNotice(Message, frozen=True, tag=430):
+    """A coordinator follower's answer to a `Status` that lacks an added field that it needs."""
+
+    protocol_version: Number  # As in `Acknowledgement`.

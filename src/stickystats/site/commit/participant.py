@@ -90,7 +90,7 @@ class Participant:
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = self._hour_start_ms = 0.0
         self._proposed_rules_version = 0  # In this term of leadership.
-        # The protocol version that each has acknowledged on its current connection, or 0.
+        # The protocol version that each has stated on its current connection, or 0.
         self._coordinators: dict[Peer, int] = {}
         self._coordinator_version = 0  # Its protocol version; 0 until an acknowledgement.
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
@@ -209,8 +209,11 @@ class Participant:
             return messages.log_decode_error(peer.replica, payload, error)
         if isinstance(message, messages.Call):
             return self._forwarder.receive_call(peer, message, self._now_ms)
+        if isinstance(message, messages.VersionNotice):
+            return self._record_connection_version(peer, message.protocol_version)
         if isinstance(message, messages.Acknowledgement):
-            self._record_coordinator_version(peer, message.protocol_version)
+            self._coordinator_version = message.protocol_version
+            self._record_connection_version(peer, message.protocol_version)
         is_initialized = bool(self.machine.state.key_check_value)
         if self.reporter is None or self._responder is None or not is_initialized:
             return
@@ -243,8 +246,7 @@ class Participant:
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
 
-    def _record_coordinator_version(self, peer: Peer, version: int) -> None:
-        self._coordinator_version = version
+    def _record_connection_version(self, peer: Peer, version: int) -> None:
         if self._coordinators.get(peer, version) != version:
             self._coordinators[peer] = version
             if self.reporter is not None and self.machine.state.cancellations:
