@@ -50,29 +50,31 @@ Both documents have the same draws of a and b, and nothing is charged twice. A r
 |---|---|
 | A coordinator conceals a site's rollback, or it and every site of a release are on old disks. | A network that was switched off at the time of the copies, and one that ran on. A site hears only the coordinator, and must serve in the first. |
 | A saved release is refused after its lost rows are retired. | None: its values are a function of rows that no longer exist. The charges stay, because the site cannot tell whether it had sent its sealed reply. |
-| A dropped site pays for a decided attempt that it never committed, after a reboot of both it and the coordinator. | The power fails before the commit arrives. Or both disks are copied then, the release is published, and the copies boot. The other sites have committed in both, and hold no later log position. A refund in the second would let the site spend a published draw's cost again. |
+| A dropped site pays for a decided attempt that it never committed, after a reboot of both it and the coordinator. | The power fails before the commit arrives. Or both disks are copied then, the release is published, and the copies boot. The other sites have committed in both, and hold no later log position. A refund in the second would let the site spend a published draw's cost again. Like the two documents, this holds only for two rounds. |
 | A restored site pays for a decided attempt that every other site has committed, if the coordinator then loses it or the operator abandons it. | The site is rolled back just before the commit arrives, or just after it has sent its sealed reply. The coordinator's leader then fails, so no log has that reply. In the second the values can be opened, so a refund would let them be spent again. |
 | A site and the coordinator lose the same interval, and no repair has read that site in between. The steward must state what it spent, the site refuses draws until then, and that interval's settings are lost. | Both fail before the site's commit or its steward's change, or after it. Other members never see its settings, and datasets without those members leave no trace at all. Serving at once would overspend in the second. |
-| An attempt gets a retryable refusal after a site's rollback, although that site would now accept it. | The site had voted no, and the others have aborted. Or the prepare never reached it. Its disk is the same, and an abort is final at the others, so only a new attempt can succeed. It costs nothing. |
 | A request that an epoch aborts pays quota for the draws that some sites had committed for it, while its last site is absent or restored. | The last site's commit is lost with its disk, and the analyst has the document. Or that site never committed. The coordinator sees the same commits. A free first case would let the quota be spent twice. |
-| After a rollback, the analyst of a cheating coordinator's commit pays for a shared draw that another's attempt was the first to decide. | That commit has no decision, and precedes the other's at every site. The lost log had published it before the other's decision, or had decided the other first. The audit trails are equal (`test_unsigned_commits.py`). |
-| A steward's unconfirmed change, refusals and actors are missing after a site's rollback. | One in which they happened, and one in which they did not. The coordinator had logged neither. |
-| A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. |
+| A steward's unconfirmed change is missing after a site's rollback. | One in which it happened, and one in which it did not. The coordinator had not logged it. |
+| A restored group trusts a replaced authority. | The backup is the same with and without the later replacement, so the command asks. This holds only until a peer that knows of the replacement connects. |
 | A request that was open at the upgrade is refused by a restored site. | The site had voted yes, or a cheating coordinator says so. Version 0.5.0 logged no signature that separates them. |
-| A former coordinator leader's delayed call charges a rolled-back site. | The site rebooted and receives the messages that were sent then, or it was rolled back and receives the same ones late. The restore records the charge. |
-| Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Sites never receive them, so every surviving byte is the same without them. |
 | A release gets 404 if the backup predates its dataset and the invitation of each of its sites, until one of them is invited again. | The backup is restored after an idle time, or after new sites have published on a new dataset. No site that the backup names has heard of them, and the new sites can be down. In the first history an unknown id must get 404, since a client resends a lost request only then. This covers only the time until such a site tries to connect, so the limit is listed as an open bug. |
 | A release is gone if a member never returns, or has lost its draws and its rows. | The document needs that member's values and signature, which no other site receives. |
 
 ## Limits without such an argument
 
-These are choices. A design exists that removes each, and was not built.
+These are choices. A design exists that removes each, and was not built. This file had claimed the last five as necessary, until an
+independent tester (a model) read the arguments.
 
 | Limit | What would remove it |
 |---|---|
 | A commit that a site's restore copied has no margin's site count. | Signing the whole decision for a restore, not only each draw's payer. A commit from before 0.7.0 has no such record anywhere. |
 | A cheating coordinator can present a setting that the restored site had signed and withdrawn. | A second party that stores the site's position. The site alone cannot tell that history from one without the withdrawal. |
 | One site can add a schema version or a dataset in a repair. | Signing each schema and lineage when it is offered. Sites hold unsigned ones from earlier versions. |
+| An attempt gets a retryable refusal after a site's rollback, at no cost, although that site would now accept it. | The coordinator starts the next attempt itself. |
+| A former coordinator leader's delayed call charges a rolled-back site. | The site waits for an acknowledgement of a fresh nonce before its first call. |
+| Refusals and actors are missing from a restored site's audit trail. | Copying the coordinator's logged refusals, and sending it the actors. |
+| Later analysts, quotas and idempotency keys are gone after the coordinator's restore. | Storing them at the sites. |
+| After a rollback, the analyst of a cheating coordinator's commit pays for a shared draw that another's attempt was the first to decide (`test_unsigned_commits.py`). Quotas hold only under an honest coordinator. | Recording the order in which a site received the signed commits, or decisions that name the payers of charged draws. |
 
 ## Arguments that a review refuted
 
