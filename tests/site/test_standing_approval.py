@@ -121,6 +121,17 @@ def roll_back_both(coordinator, site, backup):
     assert site.dataset.has_unaccounted_time and not site.dataset.policy.max_dropped_sites
 
 
+def test_restore_keeps_the_setting_after_a_later_manual_approval():
+    coordinator, site = drop_last_site()
+    backup = save_site(site)
+    coordinator.approve_offers("site-a")
+    expected_policy = site.dataset.policy
+    assert expected_policy.approved_roster_id == coordinator.dataset.roster_id
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert site.dataset.policy == expected_policy and expected_policy.max_dropped_sites == 1
+
+
 def test_setting_after_two_rollbacks_counts_from_the_manually_approved_roster():
     coordinator, site = drop_last_site()
     roll_back_both(coordinator, site, save_site(site))

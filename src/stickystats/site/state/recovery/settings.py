@@ -93,6 +93,10 @@ def _select_total(local: DatasetView, lost: DatasetView) -> str:
 
 def _select_policy(local: DatasetView, lost: DatasetView) -> Policy:
     stricter = merge_policies(local.policy, lost.policy)
+    if _find_later_view(local, lost, APPROVED_ROSTER_SETTING):
+        # `merge_policies` ends a standing approval if the rosters differ, but this one is known.
+        max_dropped_sites = min(local.policy.max_dropped_sites, lost.policy.max_dropped_sites)
+        stricter = replace(stricter, max_dropped_sites=max_dropped_sites)
 
     def get_policy(setting: str) -> Policy:
         later = _find_later_view(local, lost, setting)
