@@ -1,14 +1,19 @@
 """Groups with protocol version 7, which can have replicas of 0.7.0, get nothing newer."""
 
 from collections import Counter
+from contextlib import suppress
 
+import msgspec
 import pytest
 
 from stickystats.consensus.replica import Replica
 from stickystats.coordinator.commit import coordinator
+from stickystats.coordinator.commit.scheduling.activation import AttemptQueue
+from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.state import commands as coordinator_commands
 from stickystats.protocol import messages
 from stickystats.protocol.added_fields import has_added_content
+from stickystats.protocol.repair_messages import CommitRecord
 from stickystats.protocol.state_format import LAST_LEGACY_STATE_FORMAT
 from stickystats.site.state import commands as site_commands
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, SECOND, add_pending_request
@@ -19,6 +24,7 @@ from tests.simulation.profile import PRESETS
 from tests.simulation.scheduler import require
 from tests.simulation.test_simulation import run_passing_seeds
 from tests.support.rollbacks import RestorableCoordinator
+from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 
 def check_version_7_format(value):
@@ -137,3 +143,63 @@ def test_follower_gets_cancellation_ids_only_with_version_8(follower_version):
     is_logged = network.application.is_sequence_logged(network.sites, log_sequence)
     assert is_logged == (follower_version == 8)
     assert network.flush() == []
+
+
+def test_pending_prepare_is_encoded_again_for_a_site_that_returns_to_version_7(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(DirectGroup, "protocol_version", 7)
+        network = RestorableCoordinator()
+        backup = save_site(site := network.sites[ABSENT_SITE])
+    network.settle_messages()
+    monkeypatch.setattr(AttemptQueue, "list_aborting_attempts", lambda _: (1,))
+    with network.withhold_calls(messages.Prepare, ABSENT_SITE) as calls:
+        release_id = network.admit_request(SECOND).release_id
+        network.settle_messages()
+    [(lost_call_id, lost_body)] = {(call.call_id, call.body) for _, call in calls}
+    assert has_added_content(messages.decode_body(lost_body))
+    site.protocol_version = 7
+    roll_back_site(site, backup)
+    with network.withhold_calls(messages.Prepare, ABSENT_SITE) as calls:
+        restore_site(network, site)
+    _, last_call = calls[-1]
+    check_version_7_format(messages.decode_body(last_call.body))
+    assert last_call.call_id != lost_call_id
+    network.settle_messages()
+    assert network.read_document(release_id)
+    assert network.get_site_accounts() == network.get_coordinator_accounts()
+
+
+@pytest.fixture
+def restored_records(monkeypatch):
+    """Those that a site with a restore under version 8 sends to a repair under version 7."""
+    with monkeypatch.context() as patch:
+        patch.setattr(DirectGroup, "protocol_version", 7)
+        network = RestorableCoordinator()
+        disks, backup = network.copy_disks(), save_site(site := network.sites[ABSENT_SITE])
+    network.settle_messages()
+    network.request_release(SECOND)
+    roll_back_site(site, backup)
+    restore_site(network, site)
+    records, add_answer = [], RepairRun.add_answer
+
+    def record_answer(self, name, answer):
+        with suppress(msgspec.ValidationError):  # The answer to another query.
+            records.extend(msgspec.msgpack.decode(answer.body, type=list[CommitRecord]))
+        add_answer(self, name, answer)
+
+    monkeypatch.setattr(RepairRun, "add_answer", record_answer)
+    network.protocol_version = 7
+    network.boot_from_disks(disks, is_restore=True)
+    assert network.recover_history() == []
+    return [record for record in records if record.is_restored]
+
+
+def test_coordinator_with_version_7_still_gets_the_signed_payers(restored_records):
+    """A backup of 0.7.0 has that version under 0.8.0 too, until every replica is connected."""
+    payers = {payer.analyst for item in restored_records for payer in item.payers.values()}
+    assert payers == {ADMINISTRATOR}
+
+
+@pytest.mark.xfail(strict=True, reason="the format of 0.7.0 cannot name a restored draw's payer")
+def test_coordinator_of_0_7_0_can_decode_the_records_of_a_restored_site(restored_records):
+    assert not any(map(has_added_content, restored_records))

@@ -107,5 +107,5 @@ def test_call_to_a_site_that_has_not_reported_follows_its_logged_version(
     coordinator.restart()
     links = tuple(map(coordinator.application.get_link, coordinator.sites))
     abort = messages.Abort(DATASET, (5,), reopened_attempts=(5,))
-    encoded = coordinator.application.driver.caller._encode_body(abort, links)
-    assert messages.decode_body(encoded).reopened_attempts == expected
+    body = coordinator.application.driver.caller._convert_body(abort, links)
+    assert body.reopened_attempts == expected
