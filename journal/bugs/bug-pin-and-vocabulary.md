@@ -20,4 +20,4 @@ so that would have charged a saved pooled count again.
 **Test.** `tests/coordinator/api/test_vocabulary_versions.py`.
 
 **Cost.** The document of such a pinned release names the newer network snapshot, whose id selects the newer version. To
-repeat the release, send the original pin.
+repeat the release, send the original pin, [or one that the API returns](bug-returned-pin-selects-other-schema.md).

@@ -2,9 +2,11 @@
 
 import json
 import random
+from types import SimpleNamespace
 
 import pytest
 
+from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
@@ -300,6 +302,68 @@ def test_histogram_loses_no_cell_under_standing_approvals(coordinator, seed):
         finish_repair(coordinator)
         check_histogram()
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_returned_pin_selects_the_release(coordinator, seed):
+    """Pins come from the dataset, an estimate, its `earlier` and a saved request."""
+    generator, values, cell_counts = random.Random(seed), ["a", "b"], {}
+    log = SimpleNamespace(machine=coordinator.machine, submit_command=coordinator.apply_command)
+    archive, analyst = coordinator.machine.archive, next(iter(coordinator.machine.state.analysts))
+
+    def request_release(body):
+        return coordinator.apply_command(parse_request(coordinator, body)[0]).release_id
+
+    def check_pin(pin):
+        statistic = HISTOGRAM | {"where": f"age > {generator.randrange(6)}"}
+        body = create_body(statistic) | {"snapshot": pin.hex()}
+        estimate = request_estimate(log, body, analyst)
+        assert estimate["statistics"][0]["cell_count"] == cell_counts[pin]
+        if earlier := estimate["earlier"]:
+            assert request_release(body | {"snapshot": earlier["snapshot"]}).hex() == earlier["id"]
+        release_id = request_release(body | {"snapshot": estimate["snapshot"]})
+        assert release_id.hex() == estimate["id"] and request_release(body) == release_id
+        number = archive.get_release(release_id).number
+        job = create_request_job(coordinator.machine, number, lambda _: None)
+        assert request_release(json.loads(job())) == release_id
+
+    for step in range(6):
+        coordinator.change_roster(*SITE_NAMES)
+        if generator.random() < 0.7:
+            values.append(f"v{step}")
+            extend_schema(coordinator, create_schema(values))
+            coordinator.approve_offers()
+            coordinator.publish_snapshot("site-c", values[-1])
+        if generator.random() < 0.4:
+            coordinator.publish_snapshot(generator.choice(SITE_NAMES[:2]), f"step-{step}")
+        coordinator.change_roster(*SITE_NAMES[:2])
+        body = create_body(HISTOGRAM)
+        cell_count = request_estimate(log, body, analyst)["statistics"][0]["cell_count"]
+        cell_counts[coordinator.dataset.network_snapshot_id] = cell_count
+        for pin in generator.sample(list(cell_counts), len(cell_counts)):
+            check_pin(pin)
+    assert len(set(cell_counts.values())) > 1
+
+
+def test_later_pin_never_gets_the_schema_of_a_restored_network_snapshot(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    restored_id = coordinator.dataset.network_snapshot_id
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES)
+        test_restrictions.publish_values(coordinator, "abc", "site-c")
+        coordinator.change_roster(*SITE_NAMES[:2])
+        request_values(coordinator, HISTOGRAM)
+        pin = {"snapshot": coordinator.dataset.network_snapshot_id.hex()}
+    finish_repair(coordinator)
+    coordinator.approve_offers()
+    finish_repair(coordinator)
+    assert coordinator.dataset.network_snapshot_id == restored_id
+    command, _ = parse_request(coordinator, create_body(HISTOGRAM) | pin)
+    assert coordinator.machine.archive.get_release(coordinator.submit(command).release_id)
+    body = create_body(HISTOGRAM | {"where": "age > 1"}) | pin
+    assert (
+        coordinator.submit(parse_request(coordinator, body)[0]).refusal.code == "snapshot_retired"
+    )
 
 
 def test_estimate_has_the_highest_cost_at_any_site(coordinator):

@@ -1,8 +1,11 @@
 """The schema version that defines a request after drops and returns."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.commands import ExtendSchema
 from stickystats.coordinator.state.registry.schemas import list_used_schemas
 from stickystats.query.schema.model import decode_schema, encode_schema
@@ -89,6 +92,32 @@ def test_superseded_pin_does_not_answer_an_unpinned_request(log, precision):
     [successor_id] = log.requests
     assert admit_request(log, statistic, snapshot=pin)[1] == successor_id
     assert admit_request(log, statistic)[0].definitions == first.definitions
+
+
+@pytest.mark.parametrize("statistic", [DESCENDANT_COUNT, TOTAL_COUNT])
+def test_saved_request_repeats_a_superseded_pin(log, statistic):
+    """It pins the snapshot from before the drop only if the later vocabulary would change it."""
+    pin = log.dataset.network_snapshot_id.hex()
+    publish_version(log, 3, [DROPPED_SITE])
+    log.decide_release(admit_request(log, statistic, snapshot=pin)[1])
+    change_roster(log, REMAINING_SITES)
+    [successor_id] = log.requests
+    log.publish_release(successor_id)
+    number = log.machine.archive.get_release(successor_id).number
+    body = json.loads(create_request_job(log.machine, number, VOCABULARIES.get)())
+    assert (body["snapshot"] == pin) == (statistic is DESCENDANT_COUNT)
+    assert admit_request(log, *body["statistics"], **body)[1] == successor_id
+
+
+@pytest.mark.xfail(strict=True, reason="the id in a document cannot include the schema version")
+def test_network_snapshot_of_a_release_with_an_old_pin_repeats_it(log):
+    change_roster(log, REMAINING_SITES)
+    pin = log.dataset.network_snapshot_id.hex()
+    return_with_new_version(log)
+    release_id = admit_request(log, DESCENDANT_COUNT, snapshot=pin)[1]
+    own_pin = log.requests[release_id].network_snapshot_id.hex()
+    log.publish_release(release_id)
+    assert admit_request(log, DESCENDANT_COUNT, snapshot=own_pin)[1] == release_id
 
 
 @pytest.mark.parametrize(

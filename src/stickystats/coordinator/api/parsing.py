@@ -133,8 +133,10 @@ class BodyParser:
                 if self._is_repeat(command, release_id, pinned_id):
                     if parsed.is_pooled or not command.has_margin:
                         return command, parsed
-                    # Another body can later save a sufficient release on any of these.
                     target_id = follow_source(machine.archive, release_id, command.source_digest)
+                    if not index and self._predates_equivalents(target_id):
+                        return command, parsed
+                    # Another body can later save a sufficient release on any of these.
                     repeats[get_release_order(machine, target_id)] = command, parsed
         if repeats:
             command, request.selected_body = repeats[min(repeats)]
@@ -169,6 +171,12 @@ class BodyParser:
             for schema in (old, replace(old, vocabulary=new.vocabulary))
         ]
         return first.definitions != second.definitions
+
+    def _predates_equivalents(self, release_id: bytes) -> bool:
+        """Before `rules_version` 3, each equivalent could save its own release of one body."""
+        archive = self._backend.machine.archive
+        release = archive.get_release(release_id)
+        return isinstance(release, Saved) and not archive.get_catalogue_digest(release.number)
 
     def _is_repeat(self, command: Admit, release_id: bytes, pinned_id: bytes | None) -> bool:
         """A redirect leads to fewer sites, so only a pin from before that drop follows it."""

@@ -1,6 +1,7 @@
 """Writes a body that repeats a saved release. It runs in a worker."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import msgspec
 
@@ -17,6 +18,14 @@ from stickystats.query.statistics.axis_orders import reorder_axes
 from stickystats.query.statistics.codec import decode_statistic
 from stickystats.query.statistics.model import Statistic
 from stickystats.query.statistics.naming import name_statistics
+
+
+def format_first_request(jobs: Sequence[Callable[[], bytes]]) -> bytes:
+    """Return the body of the first of these calls of `format_request` that can write one."""
+    for job in jobs[:-1]:
+        with suppress(TooLarge):
+            return job()
+    return jobs[-1]()
 
 
 def format_request(

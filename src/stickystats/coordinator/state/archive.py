@@ -37,7 +37,7 @@ LIBRARY_PREFIX = b"L"  # See `registry.library`.
 _UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
 _ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
-_RECOVERED_NETWORKS = b"N"
+_RECOVERED_NETWORKS, _SUPERSEDED_PIN = b"N", b"w"
 _EQUAL_ROSTERS, _ROSTER_SIZES, _MIXED_COUNTS = b"E", b"M", b"m"
 _ABORTED_KEYS, _CANCELLATION, _CANCELLED_ATTEMPT = b"F", b"x", b"V"
 _SOURCE, _PAYERS = b"Y", b"P"
@@ -450,6 +450,13 @@ class Archive:
         for identifier in (release_id, release_id + _POOLED_SUFFIX):
             if self.list_inherited_contexts(identifier):
                 self._records.put(_INHERITED_CONTEXTS + identifier, b"")
+
+    def get_superseded_pin(self, release_id: bytes) -> bytes | None:
+        """Return the pin from before a drop that gave the release a later schema's snapshot."""
+        return self._records.get(_SUPERSEDED_PIN + release_id)
+
+    def put_superseded_pin(self, release_id: bytes, network_id: bytes) -> None:
+        self._records.put(_SUPERSEDED_PIN + release_id, network_id)
 
     def list_inherited_pricings(self, identifier: bytes) -> list[tuple[int, int]]:
         """Return each site count and `max_colluding` from which a pooled release kept its costs.

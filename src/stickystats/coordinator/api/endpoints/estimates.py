@@ -37,7 +37,7 @@ from stickystats.coordinator.state.admission.saved_release_lookup import (
     find_earlier_release,
     select_newest_release,
 )
-from stickystats.coordinator.state.archive import Saved
+from stickystats.coordinator.state.archive import Archive, Saved
 from stickystats.coordinator.state.commands import Admit, RecordEquivalentNetwork
 from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.machine import CoordinatorMachine
@@ -139,6 +139,13 @@ def _must_move_pin(machine: CoordinatorMachine, command: Admit, release_id: byte
     network_id, is_pooled = checks.resolve_network(command), read_mechanism(command.definitions[0])
     equivalent = find_active_equivalent(machine.archive, dataset, network_id, bool(is_pooled))
     return equivalent is not None and not checks.has_live_target(release_id, command)
+
+
+def _select_pin(archive: Archive, network_id: bytes, pinned_id: bytes | None) -> bytes:
+    """Clients pin the estimate's `snapshot`, so it must select the request's schema version."""
+    pinned_id = pinned_id or network_id
+    versions = {archive.get_network(it).record.schema_version for it in (network_id, pinned_id)}
+    return network_id if len(versions) == 1 else pinned_id
 
 
 def _find_admission_refusals(
@@ -293,8 +300,11 @@ class EstimateHandlers:
                     *(machine, command, canonical.statistic_ids, forecasts, site_refusals),
                     parsed.sufficient_digests,
                 )
+                network_id = bytes.fromhex(estimate["snapshot"])
+                pin = _select_pin(machine.archive, network_id, parsed.pinned_id)
+                estimate["snapshot"] = pin.hex()
                 estimate["more_precise"] = await self._find_precise_answer(
-                    caller.name, canonical, bytes.fromhex(estimate["snapshot"]), estimate["saved"]
+                    caller.name, canonical, network_id, estimate["saved"]
                 )
                 return create_json_response(estimate)
         raise Problem("unavailable", "the dataset's schema or roster changed during the request")

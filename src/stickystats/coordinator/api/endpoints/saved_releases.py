@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from stickystats.coordinator.api.authentication import Authenticator
 from stickystats.coordinator.api.backend import Backend
@@ -16,9 +17,10 @@ from stickystats.coordinator.api.messages import (
 from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
-from stickystats.coordinator.server.saved_requests import format_request
+from stickystats.coordinator.server.saved_requests import format_first_request, format_request
 from stickystats.coordinator.state.archive import Archive, CatalogueEntry, Saved
 from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.registry.returning_rosters import find_release_pin
 from stickystats.query.canonical.form_version import get_form_version
 from stickystats.query.errors import quote_input
 from stickystats.query.events.vocabulary import VocabularySource
@@ -95,6 +97,17 @@ def create_request_job(
     archive = machine.archive
     entry = archive.get_catalogue_entry(number)
     dataset = machine.state.datasets[entry.dataset]
-    schemas = [dataset.schemas[version - 1] for version in list_schema_versions(archive, entry)]
-    source, form_version = archive.get_source(number), get_form_version(dataset.lineage)
-    return partial(format_request, entry, schemas, source, form_version, get_vocabulary)
+    versions, network_id = list_schema_versions(archive, entry), entry.network_snapshot_id
+    form_version, jobs = get_form_version(dataset.lineage), []
+    # The release's own id is preferred, since a pin from before a drop admits no new release.
+    pins = (network_id, find_release_pin(archive, entry.release_id or b"", network_id))
+    for pin in dict.fromkeys(pins):
+        pin_version = archive.get_network(pin).record.schema_version
+        # Under a later version than the release's, a body can be another statistic.
+        schemas = [dataset.schemas[version - 1] for version in versions if version >= pin_version]
+        source = archive.get_source(number) if versions[0] >= pin_version else b""
+        pinned_entry = replace(entry, network_snapshot_id=pin)
+        jobs.append(
+            partial(format_request, pinned_entry, schemas, source, form_version, get_vocabulary)
+        )
+    return partial(format_first_request, jobs)

@@ -8,6 +8,7 @@ from stickystats.coordinator.state.admission.idempotency import get_request_dige
 from stickystats.coordinator.state.admission.question_index import index_answer
 from stickystats.coordinator.state.archive import Archive, Saved
 from stickystats.coordinator.state.model import CoordinatorState, Request
+from stickystats.coordinator.state.registry.returning_rosters import find_release_pin
 from stickystats.protocol.messages import Refusal
 from stickystats.query.identity import get_release_id, get_statistic_id, hash_fields
 from stickystats.query.statistics.pooled import read_mechanism, remove_mechanism
@@ -52,8 +53,8 @@ def index_legacy_releases(state: CoordinatorState, archive: Archive) -> None:
 def find_earlier_release(
     state: CoordinatorState, archive: Archive, request: Request
 ) -> tuple[bytes, bytes] | None:
-    """Return the newest such release's id and network snapshot id. `request` is not saved."""
-    latest = archive.get_latest_release(_get_request_key(request.dataset, request.definitions))
+    """Return the newest such release's id and its pin. `request` is not saved."""
+    latest = _find_latest_release(archive, _get_request_key(request.dataset, request.definitions))
     is_index_complete = state.rules_version and not state.unindexed_entry_count
     if latest or is_index_complete or read_mechanism(request.definitions[0]):
         return latest
@@ -73,7 +74,8 @@ def select_newest_release(
     if not request_digests:
         return earlier
     ids_by_number = {}
-    for ids in filter(None, [earlier, *map(archive.get_latest_release, request_digests)]):
+    candidates = [_find_latest_release(archive, digest) for digest in request_digests]
+    for ids in filter(None, [earlier, *candidates]):
         if isinstance(release := archive.get_release(ids[0]), Saved):
             ids_by_number[release.number] = ids
     return ids_by_number[max(ids_by_number)] if ids_by_number else earlier
@@ -85,6 +87,11 @@ def add_earlier_release(
     if refusal.code in ("rate_limited", "unavailable"):
         return refusal  # The client retries these.
     return replace(refusal, earlier=find_earlier_release(state, archive, request))
+
+
+def _find_latest_release(archive: Archive, request_key: bytes) -> tuple[bytes, bytes] | None:
+    latest = archive.get_latest_release(request_key)
+    return latest and (latest[0], find_release_pin(archive, *latest))
 
 
 def _get_request_key(dataset: str, definitions: tuple[bytes, ...]) -> bytes:

@@ -24,6 +24,7 @@ from stickystats.coordinator.state.drops.settlement import (
 )
 from stickystats.coordinator.state.model import CoordinatorState, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
+from stickystats.coordinator.state.registry.returning_rosters import find_release_pin
 from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes, RequestForm
 from stickystats.protocol.messages import Refusal, Restriction, get_restricted_ids
 from stickystats.query.identity import get_release_id, get_statistic_id
@@ -196,6 +197,9 @@ class Supersession:
             )
             for identifier in (network_id, request.release_id):
                 archive.add_inherited_contexts(identifier, contexts)
+            if request.form.inherited_schema_version < schema_version:
+                pin = find_release_pin(archive, old.release_id, old.network_snapshot_id)
+                archive.put_superseded_pin(request.release_id, pin)
         return request
 
     def _keep_restrictions(self, old: Request, network_id: bytes) -> tuple[Restriction, ...]:

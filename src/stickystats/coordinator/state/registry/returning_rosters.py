@@ -2,6 +2,9 @@
 
 Their network snapshots with equal site snapshots are *equivalent*: they have the same rows. An old
 pin gets its equivalent under the active roster at its first use, so no entry reads the history.
+
+Each id selects one schema version, which a pin keeps on every equivalent. So a release can have an
+older version than its network snapshot, and then only `find_release_pin`'s id repeats it.
 """
 
 from msgspec.structs import replace
@@ -40,6 +43,18 @@ def get_request_version(archive: Archive, network_id: bytes, pinned_id: bytes | 
     return version
 
 
+def find_release_pin(archive: Archive, release_id: bytes, network_id: bytes) -> bytes:
+    """Return the pin that selects the schema version of a release on `network_id`, if any does."""
+    contexts = archive.list_inherited_contexts(release_id)
+    if not contexts or contexts[0][0] >= archive.get_network(network_id).record.schema_version:
+        return network_id
+    pins = [*list_equivalent_networks(archive, network_id), archive.get_superseded_pin(release_id)]
+    for pin in filter(None, pins):
+        if archive.get_network(pin).record.schema_version == contexts[0][0]:
+            return pin
+    return network_id
+
+
 def find_active_equivalent(
     archive: Archive, dataset: Dataset, network_id: bytes, is_pooled: bool = False
 ) -> tuple[bytes, NetworkRecord] | None:
@@ -55,4 +70,14 @@ def find_active_equivalent(
     if is_pooled and version > active_version:
         return None  # After a rollback, sites can hold pooled draws on it that the archive lacks.
     equivalent_id = get_network_snapshot_id(roster_id, dataset.lineage, record.snapshots)
-    return equivalent_id, replace(record, roster_id=roster_id, missing_sites=dataset.missing_sites)
+    if equivalent := archive.find_network(equivalent_id):
+        # Its own pins would get the definitions of a release with a later version.
+        is_outdated = equivalent.record.schema_version < record.schema_version
+        return None if is_outdated else (equivalent_id, equivalent.record)
+    networks = map(archive.get_network, list_equivalent_networks(archive, network_id))
+    return equivalent_id, replace(
+        record,
+        roster_id=roster_id,
+        schema_version=max(network.record.schema_version for network in networks),
+        missing_sites=dataset.missing_sites,
+    )
