@@ -355,6 +355,22 @@ def test_invented_open_attempt_does_not_exceed_the_total(has_values):
     assert vote.refusal.code == "budget_exceeded"
 
 
+@pytest.mark.parametrize("steward_total", ["0", "0.05"])
+def test_refund_lowers_a_total_that_the_restore_raised(coordinator, site, steward_total):
+    """The steward lowers the total between the rollback and the restore of a decided attempt."""
+    vote_and_roll_back(coordinator, site)
+    run_network(coordinator, silent_site=SITE)
+    site.submit(commands.SetBudget(DATASET, "epsilon", steward_total))
+    restore_site(coordinator, site, silent_site=OTHER_SITE)
+    [number] = site.dataset.in_doubt_draws
+    assert site.dataset.get_budget()["total"] == "0.1"
+    site.send_calls(Abort(DATASET, number, keeps_charge=False))
+    assert site.get_account() == ("0", "0")
+    assert site.dataset.get_budget()["total"] == steward_total
+    [vote] = site.send_calls(create_prepare(number + 1, [SECOND]))
+    assert vote.refusal is not None
+
+
 def test_total_that_an_earlier_version_exceeded_serves_free_requests(coordinator, site):
     site.submit(commands.SetBudget(DATASET, "epsilon", "0.1"))
     backup = save_site(site)

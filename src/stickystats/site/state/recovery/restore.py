@@ -277,7 +277,10 @@ class Restoration:
         dataset.lower_total(total)
         for view in filter(proofs.is_total_authentic, lost_views):
             spent = dataset.charged + dataset.reserved
-            dataset.total = max(dataset.total, min(parse_amount(view.total), spent))
+            excess = max(0, min(parse_amount(view.total), spent) - dataset.total)
+            dataset.total += excess
+            if self._state.rules_version >= 3:
+                dataset.total_excess += excess  # A refund lowers `total` again.
         dataset.lost_spending = parse_amount(merged.lost_spending)
         dataset.change_ids, policy = merged.change_ids, merged.policy
         if dataset.total != previous_total:
