@@ -11,6 +11,7 @@ from tests.coordinator.recovery.test_epoch import LAST_SITE, drop_last_site
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import POSITION, SITES, CoordinatorLog
+from tests.support.repair import get_quota_charges
 from tests.support.rollbacks import RestorableCoordinator
 
 SHARED, OTHER = PROBE_QUERIES[:2]
@@ -123,6 +124,28 @@ def test_dropped_sites_commit_costs_the_first_payer(log):
     log.change_roster(SITES[:2])
     log.apply_entry(commands.SettleAttempts(SITES[2], POSITION, {number: True}))
     assert list_quotas(log) == ["1", "1"]
+
+
+@pytest.mark.parametrize("second_analyst", ANALYSTS)
+@pytest.mark.parametrize("is_admitted_first", [False, True])
+def test_merged_successor_keeps_the_first_decided_payer(log, is_admitted_first, second_analyst):
+    """Two requests differ only in the dropped site's snapshot, and a third shares their draw."""
+    log.create_analyst("eve")
+    analysts = ["ada", second_analyst][:: 1 if is_admitted_first else -1]
+    release_ids = [log.admit_names(["shared"], analysts[0]).release_id]
+    log.rotate_snapshot(SITES[2], "s1")
+    release_ids.append(log.admit_names(["shared"], analysts[1]).release_id)
+    for release_id in release_ids[:: 1 if is_admitted_first else -1]:
+        log.decide_release(release_id)
+    decide_names(log, "eve", "shared", "own")
+    log.change_roster(SITES[:2])
+    log.finish_sweeps()
+    log.restart_replica()
+    merged, third = sorted(log.requests.values(), key=lambda request: len(request.definitions))
+    assert {item.analyst for item in merged.requesters} == set(analysts)
+    log.publish_release(third.release_id)
+    log.publish_release(merged.release_id)
+    assert get_quota_charges(log, "ada", "bob", "eve") == ["1", "0", "1"]
 
 
 def abort_release_whose_draw_a_lost_release_committed(coordinator):

@@ -5,7 +5,7 @@ So neither the order of publication nor a rollback changes the payer, and no att
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from stickystats.coordinator.state.accounting.restrictions import Draws, list_draws
 from stickystats.coordinator.state.archive import Archive
@@ -77,6 +77,14 @@ class Payers:
                 other.analyst == payer.analyst
                 for other in self.list_first_requests(request.dataset, payer.statistic_id)
             )
+        )
+
+    def count_first_draws(self, request: Request, sites: Collection[str]) -> int:
+        """Return the number of draws at `sites` for which `request` names no earlier payer."""
+        return sum(
+            site in sites
+            for drawn_id in self._list_drawn_ids(request)
+            for site, _ in self._list_own_snapshots(request, drawn_id)
         )
 
     def create_decision(self, request: Request) -> Decision:

@@ -152,8 +152,7 @@ class Supersession:
         if (existing := self._state.requests.get(request.release_id)) is not None:
             if existing.attempt:
                 self._ledger.refund(existing)
-                if not existing.requesters[0].is_cancelled:
-                    request.requesters = existing.requesters
+                self._select_payer(request, old, existing)
             self._queue.remove_request(existing)
             predecessors.append(existing)
         for predecessor in predecessors:
@@ -166,6 +165,21 @@ class Supersession:
         # predecessor's, so it reserves no more budget or quota than was just refunded.
         self._reserve_request(request)
         self._queue.add_request(request)
+
+    def _select_payer(self, successor: Request, old: Request, existing: Request) -> None:
+        """Take the payers of `existing`, unless `old` was decided first.
+
+        Later decisions name that analyst, who pays only while `successor` is first for the draw.
+        """
+        if existing.requesters[0].is_cancelled:
+            return
+        if self._state.rules_version >= 3 and existing.is_decided:
+            sites = self._archive.get_network(successor.network_snapshot_id).record.sites
+            count_first_draws = self._ledger.payers.count_first_draws
+            if count_first_draws(old, sites) > count_first_draws(existing, sites):
+                return
+            successor.votes.earlier_payers = existing.votes.earlier_payers
+        successor.requesters = existing.requesters
 
     def _create_successor(self, old: Request, network_id: bytes) -> Request:
         """Return the request with the statistics of `old`, and let a repeat find it."""
