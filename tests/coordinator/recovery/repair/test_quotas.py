@@ -1,12 +1,14 @@
 """A repair gives every analyst the quota charges of the lost entries, before any new request."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Abort, Commit
+from stickystats.protocol.messages import Abort, Commit, Prepare, decode_body
 from stickystats.site.state.commands import PinRoster
 from stickystats.site.state.ledger import Ledger
 from tests.coordinator.recovery.test_dropped_doubts import (
@@ -16,7 +18,8 @@ from tests.coordinator.recovery.test_dropped_doubts import (
     reboot_coordinator,
 )
 from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.simulation.fixtures import ADMINISTRATOR, DATASET, POOLED_QUERIES, PROBE_QUERIES, create_admit_command
+from tests.support.coordinator_log import build_admit_command
 from tests.support.repair import (
     admit_count,
     assert_recovered,
@@ -32,6 +35,7 @@ from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import restore_site, roll_back_site, save_site
 
 FIRST, SECOND, THIRD = PROBE_QUERIES[:3]  # Each costs epsilon 0.1.
+POOLED_COUNTS = [query for query in POOLED_QUERIES if query.statistic.kind == "count"]
 
 
 @pytest.fixture
@@ -167,6 +171,52 @@ def test_abandoned_pooled_release_costs_no_quota():
         release_id = abandon_pooled_release(coordinator)
     assert_recovered(coordinator, {release_id: None})
     assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+
+
+def admit_pooled_counts(coordinator, analyst, count):
+    statistics = [json.loads(query.source) for query in POOLED_COUNTS[:count]]
+    body = {"dataset": DATASET, "output": "pooled", "statistics": statistics}
+    return coordinator.submit(build_admit_command(coordinator, body, analyst)).release_id
+
+
+def deliver_without_replies(calls):
+    for site, call in calls:
+        site.receive(call)
+        site.take_replies()
+
+
+EXEMPT_FIRST_COMMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the repair takes the payer of the first commit"
+)
+
+
+@pytest.mark.parametrize("payer", ["ben", pytest.param("ada", marks=EXEMPT_FIRST_COMMIT)])
+def test_abandoned_release_does_not_exempt_the_draw_of_a_published_one(payer):
+    """Ada's release is admitted first, and shares a draw with ben's. `payer` is decided first."""
+    coordinator = create_pooled_coordinator()
+    create_analysts(coordinator, "1", "ada", "ben")
+    expected = ["0.005" if name == payer else "0" for name in ("ada", "ben")]
+    delayed_sites = [DROPPED_SITE] if payer == "ben" else []
+    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, DROPPED_SITE) as calls:
+        with coordinator.withhold_calls(Prepare, *delayed_sites) as prepares:
+            abandoned_id = admit_pooled_counts(coordinator, "ada", 2)
+            coordinator.settle_messages()
+            deliver_without_replies(calls)
+            published_id = admit_pooled_counts(coordinator, "ben", 1)
+            attempt = coordinator.machine.get_release(published_id).attempt
+            for withheld_calls in (prepares, calls):
+                coordinator.settle_messages()
+                for site, call in withheld_calls:
+                    if decode_body(call.body).attempts == (attempt,):
+                        site.receive(call)
+        coordinator.settle_messages()
+        document = coordinator.read_document(published_id)
+        deliver_without_replies(calls)  # The abandoned release then has a document too.
+        drop_site(coordinator, (abandoned_id,))
+        lost_charges = get_quota_charges(coordinator, "ada", "ben")
+    assert document and lost_charges == expected
+    assert_recovered(coordinator, {published_id: document})
+    assert get_quota_charges(coordinator, "ada", "ben") == expected
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])

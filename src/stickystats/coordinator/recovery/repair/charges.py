@@ -39,17 +39,9 @@ def create_copies(
         except InvalidRequest:
             continue
         first = _select_record(records.values())
-        decision = find_decision(machine, lost) or NO_PAYER
-        aborts = [site for site, attempt in lost.aborts if attempt >= first.attempt]
-        # An abandoned pooled release costs no quota. An abort is unsigned, so it needs two sites.
-        if read_mechanism(definitions[0]) and len(records.keys() & aborts) >= min(2, len(records)):
-            decision = NO_PAYER
-            paid_records = {
-                site: item for site, item in records.items() if _find_site_decision(lost, site)
-            }
-        else:
-            paid_records = records
-        other_payers = _list_other_payers(run, reader, lost, paid_records, decision)
+        is_abandoned = _is_abandoned(lost, records)
+        decision = NO_PAYER if is_abandoned else find_decision(machine, lost) or NO_PAYER
+        other_payers = _list_other_payers(run, reader, lost, records, decision, is_abandoned)
         times_ms = {site: record.time_ms for site, record in records.items()}
         time_ms = min(times_ms.values())
         superseded = reader.successors.list_superseded_attempts(lost.release_id, records)
@@ -105,6 +97,14 @@ def _find_logged_decision(machine: CoordinatorMachine, lost: LostRelease) -> Dec
     return Decision(request.analyst, request.votes.earlier_payers) if is_match else None
 
 
+def _is_abandoned(lost: LostRelease, records: dict[str, CommitRecord]) -> bool:
+    """An abandoned pooled release costs no quota. An abort is unsigned, so it needs two sites."""
+    first = _select_record(records.values())
+    aborts = [site for site, attempt in lost.aborts if attempt >= first.attempt]
+    is_pooled = read_mechanism(first.definitions[0]) is not None
+    return is_pooled and len(records.keys() & aborts) >= min(2, len(records))
+
+
 def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
     """A restored record of a release from version 0.5.0 or earlier lacks even the analyst."""
     return min(records, key=lambda record: (not record.decision, record.is_restored))
@@ -127,6 +127,7 @@ def _list_other_payers(
     lost: LostRelease,
     records: dict[str, CommitRecord],
     decision: Decision,
+    is_abandoned: bool,
 ) -> tuple[EarlierPayer, ...]:
     groups, decisions = defaultdict(list), {lost: decision}
     datasets, verify_payers = run.machine.state.datasets, run.services.signer.verify_payers
@@ -135,9 +136,13 @@ def _list_other_payers(
         for site, record in records.items()
     }
     for site, drawn_id, first in reader.list_first_releases(lost, records):
+        source = first if site in first.records else lost
+        # The exemption does not cover a draw that another release or attempt committed first.
+        is_exempt = is_abandoned and (source is lost or _is_abandoned(source, source.records))
+        if is_exempt and not _find_site_decision(lost, site):
+            continue
         if first not in decisions:
             decisions[first] = find_decision(run.machine, first) or decision
-        source = first if site in first.records else lost
         first_decision = _find_site_decision(source, site) or decisions[source]
         payer = signed_payers[site].get(drawn_id, first_decision.get_payer(site, drawn_id))
         if payer != decision.payer:
