@@ -214,7 +214,7 @@ class Analysts:
     def _check_release(self, submission):
         model, command, release_id = self._model, submission.command, submission.release_id
         attempt, _, network_id = model.releases[release_id]
-        self._check_definitions(submission.queries, attempt)
+        self._check_definitions(submission, attempt)
         self._world.counters["new column released"] += any(
             query.schema_version > 1 for query in submission.queries
         )
@@ -277,26 +277,42 @@ class Analysts:
             or self._may_be_lost(submission)
         )
 
-    def _check_definitions(self, queries, attempt):
-        """The form of schema version 1 omits rows of any snapshot that has version 2."""
-        model = self._model
-        has_new_values = any(
-            model.sites[name].schema_versions[snapshot] > 1
+    def _has_new_values(self, attempt):
+        return any(
+            self._model.sites[name].schema_versions[snapshot] > 1
             for name, snapshot in attempt.snapshots.items()
         )
+
+    def _may_inherit_version(self, attempt):
+        """The network keeps its version if the site that had it is dropped or rolled back."""
+        return any(
+            site.schema_versions[change.value] > 1
+            for name, site in self._model.sites.items()
+            if name not in attempt.snapshots or site.is_rolled_back
+            for change in site.snapshot.changes
+        )
+
+    def _must_inherit_version(self, submission):
+        """A pin, a key and a rollback can each select an earlier network snapshot."""
+        model, command = self._model, submission.command
+        has_rollback = model.rollback_count or any(x.is_rolled_back for x in model.sites.values())
+        if command.network_snapshot_id or command.idempotency_key or has_rollback:
+            return False
+        return any(
+            attempt.started_ms < submission.started_ms and self._has_new_values(attempt)
+            for attempt in model.attempts.values()
+        )
+
+    def _check_definitions(self, submission, attempt):
+        """The form of schema version 1 omits rows of any snapshot that has version 2."""
+        queries = submission.queries
         definitions = list(map(get_requested_definition, attempt.call.definitions))
         is_first = definitions == [query.first_definition for query in queries]
         is_latest = definitions == [query.definition for query in queries]
-        # The network keeps its version if the site that had it is dropped or rolled back.
-        has_lost_site = attempt.roster != model.active_rosters[0] or any(
-            site.is_rolled_back for site in model.sites.values()
-        )
-        may_be_inherited = has_lost_site and any(
-            site.schema_versions[change.value] > 1
-            for site in model.sites.values()
-            for change in site.snapshot.changes
-        )
-        is_expected = is_latest if has_new_values else is_first or (is_latest and may_be_inherited)
+        if self._has_new_values(attempt) or self._must_inherit_version(submission):
+            is_expected = is_latest
+        else:
+            is_expected = is_first or (is_latest and self._may_inherit_version(attempt))
         sources = [query.source for query in queries]
         require(is_expected, f"P3: got another release for {sources} on {attempt.snapshots}")
 
@@ -522,13 +538,15 @@ class Analysts:
             for s in self._submissions
             if s.is_ambiguous or self._may_be_lost(s)
         }
-        for release_id, (attempt, *_) in self._model.releases.items():
+        model = self._model
+        for release_id, (attempt, *_) in model.releases.items():
             is_requested = (
                 release_id in received_ids or get_requested_definitions(attempt) in ambiguous
             )
             # After conflicting calls, every site can have committed some attempt of a refused one.
             # After a cold start, the coordinator cannot tell whether it had published a release.
-            is_requested |= release_id in self._model.recovered_ids and attempt.call.attempt in (
-                self._model.conflicted_numbers | self._model.cold_start_numbers
+            is_requested |= release_id in model.recovered_ids and (
+                attempt.call.attempt in model.conflicted_numbers | model.cold_start_numbers
+                or model.needs_conflicting_commit(attempt)
             )
             require(is_requested, f"P4: nobody requested the release of {attempt.call.attempt}")

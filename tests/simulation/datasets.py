@@ -180,7 +180,12 @@ class DatasetRun:
             return
         for name in attempt.snapshots:
             site = self.model.sites[name]
-            excused_draws = site.unrecoverable_draws if site.accounted_ms > 0 else set()
+            # A site that has lost the dataset too asks when it joins again.
+            state = self._get_site_machine(name).state
+            asks_steward = site.accounted_ms > 0 or (
+                state.has_lost_time and self.name not in state.datasets
+            )
+            excused_draws = site.unrecoverable_draws if asks_steward else set()
             is_charged = attempt.get_draws(name) <= site.recorded_draws | excused_draws
             require(is_charged, f"P4: {name} can spend the charge of a lost release again")
 

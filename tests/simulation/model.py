@@ -120,6 +120,7 @@ class Model:
         self.lost_releases = {}  # As `releases`: those that a rollback of the coordinator lost.
         self.lost_closed_numbers = set()  # Of the attempts that its lost entries had ended.
         self.restored_ids = set()  # Of the releases that it kept.
+        self.restored_decisions = set()  # The attempt numbers of the decisions that it kept.
         self.refusal_times_ms = {}  # By release id: of the latest refusal that released its keys.
         self.has_undecided_charge = False  # Its payer is unknown. See `are_commits_recorded`.
         self.conflicted_numbers = set()
@@ -156,6 +157,7 @@ class Model:
         self.lost_closed_numbers |= ended_numbers - attributes["closed_numbers"]
         vars(self).update({name: copy.copy(value) for name, value in attributes.items()})
         self.restored_ids, self.restored_schema_version = set(self.releases), self.schema_version
+        self.restored_decisions = set(self.decided_numbers)
         self.rollback_count += 1
         self.backup_times_ms.append(backup_ms)
         self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
@@ -274,6 +276,8 @@ class Model:
         require(is_decided, f"P6: attempt {number} counts as decided, but no log had its votes")
         self.decided_numbers.add(number)
         self._counters["commit proved"] += not predecessors
+        if not predecessors:  # Its lost decision can have followed a charge that is now lost too.
+            self._record_payer(self.attempts[number], self.attempts[number].snapshots)
 
     def check_drop_refusal(self, release_id, number, roster, next_roster, rules_version):
         has_drop = set(roster.site_names) - set(next_roster.site_names)
@@ -540,6 +544,19 @@ class Model:
         self.closed_numbers.update(item.call.attempt for item in attempts)
         self.recovered_ids.add(release_id)
         self._counters["release recovered"] += 1
+
+    def needs_conflicting_commit(self, attempt):
+        """Return whether a site has committed that release only in an attempt with a conflict."""
+        others = [
+            item
+            for item in map(self.attempts.get, self.conflicted_numbers)
+            if item.call.release_id == attempt.call.release_id
+        ]
+        return any(
+            name in item.commit_times_ms
+            for name in attempt.snapshots.keys() - attempt.commit_times_ms.keys()
+            for item in others
+        )
 
     def _record_release(self, attempt, stored_document):
         call, document = attempt.call, json.loads(expand_document(stored_document))

@@ -5,22 +5,28 @@ from decimal import Decimal
 NO_PAYER = ""
 
 
-def find_unsigned_payer(model, name, draw):
-    """Return the analyst of the first commit, if a repair charged it and no decision survives.
+def list_unsigned_payers(model, name, draw):
+    """Return the analysts of the first commit and of the first decision, if a repair charged that
+    commit and no decision survives. Otherwise return an empty set.
 
     The order of the lost decisions then leaves no trace at any site, or in the coordinator's log.
     """
     site = model.sites[name]
     first, charging = site.first_commits.get(draw), site.charging_attempts.get(draw)
     if not first or not charging or charging.call.release_id not in model.recovered_ids:
-        return None
+        return set()
+    decided = [item for item in site.decided_attempts[draw] if item.is_decided]
     has_no_decision = (
         first.call.attempt in model.conflicted_numbers - model.decided_numbers
         and first.unsigned_sites == first.snapshots.keys()
+        and model.restored_decisions.isdisjoint(item.call.attempt for item in decided)
     )
     has_records = not any(model.sites[other].is_rolled_back for other in first.snapshots)
     is_recovered = first.call.release_id in model.recovered_ids and not first.mechanism
-    return first.call.analyst if has_no_decision and has_records and is_recovered else None
+    if not (has_no_decision and has_records and is_recovered):
+        return set()
+    decided.sort(key=lambda item: item.decision_index)
+    return {item.call.analyst for item in (first, *decided[:1])}
 
 
 def list_possible_payers(model, name, draw):
@@ -31,8 +37,8 @@ def list_possible_payers(model, name, draw):
     site = model.sites[name]
     if draw in site.published_payers and not model.rollback_count:
         return site.published_payers[draw]
-    if payer := find_unsigned_payer(model, name, draw):
-        return {payer}
+    if payers := list_unsigned_payers(model, name, draw):
+        return payers
     payers, attempts = set(), site.decided_attempts[draw]
     for attempt in attempts:
         is_final = draw not in site.unrecoverable_draws

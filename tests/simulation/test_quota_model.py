@@ -11,7 +11,7 @@ from stickystats.protocol.messages import Policy
 from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import PROBE_QUERIES, create_roster
 from tests.simulation.model import AttemptModel, Model
-from tests.simulation.quota_model import get_quota_bounds
+from tests.simulation.quota_model import get_quota_bounds, list_possible_payers
 from tests.simulation.runner import run_seeds
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.site_model import SiteModel
@@ -104,12 +104,16 @@ def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(mi
     assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
 
 
-@pytest.mark.parametrize("missing_condition", [None, "unsigned", "first", "rollback", "repair"])
-def test_repair_charges_the_analyst_of_an_unsigned_first_commit(missing_condition):
+@pytest.mark.parametrize(
+    "missing_condition", [None, "unsigned", "first", "rollback", "repair", "lost decision"]
+)
+def test_repair_may_charge_the_analyst_of_an_unsigned_first_commit(missing_condition):
     """Ben's attempt is decided first, and a cheating coordinator makes the site commit cho's."""
     model = create_model(Scheduler())
     backup, draws = model.save_log_state(), model.attempts[0].get_draws(SITE)
     model.check_decision(0)
+    if missing_condition == "lost decision":
+        backup = model.save_log_state()
     model.record_conflict(SITE, 1)
     model.check_decision(1)
     for number in (0, 1) if missing_condition == "first" else (1, 0):
@@ -121,7 +125,27 @@ def test_repair_charges_the_analyst_of_an_unsigned_first_commit(missing_conditio
     model.attempts[0].published_sites.add(SITE)
     model.sites[SITE].charging_attempts = dict.fromkeys(draws, model.attempts[0])
     model.check_charges(SITE, draws)
-    assert_only_payer(model, "ben" if missing_condition else "cho")
+    expected = {"ben"} if missing_condition else {"ben", "cho"}
+    assert list_possible_payers(model, SITE, *draws) == expected
+
+
+@pytest.mark.parametrize("missing_condition", [None, "proof", "site rollback"])
+def test_proved_commit_may_pay_only_for_a_charge_that_both_sides_lost(missing_condition):
+    """Ben's release is published, and cho's attempt is then decided at no cost."""
+    model = create_model(Scheduler())
+    backup, draws = model.save_log_state(), model.attempts[0].get_draws(SITE)
+    model.check_decision(0)
+    model.attempts[0].published_sites.add(SITE)
+    model.sites[SITE].first_sent_ms = dict.fromkeys(draws, 0)
+    model.check_charges(SITE, draws)
+    model.check_decision(1)
+    if missing_condition != "site rollback":
+        model.roll_back_site(SITE, 0)
+    model.roll_back_log_state(*backup)
+    if missing_condition != "proof":
+        model.check_inherited_decision(1, ())
+    expected = {"ben"} if missing_condition else {"ben", "cho"}
+    assert list_possible_payers(model, SITE, *draws) == expected
 
 
 @pytest.mark.parametrize("is_late", [False, True])
