@@ -18,7 +18,13 @@ from tests.coordinator.recovery.test_dropped_doubts import (
     reboot_coordinator,
 )
 from tests.simulation.direct import SITE_NAMES
-from tests.simulation.fixtures import ADMINISTRATOR, DATASET, POOLED_QUERIES, PROBE_QUERIES, create_admit_command
+from tests.simulation.fixtures import (
+    ADMINISTRATOR,
+    DATASET,
+    POOLED_QUERIES,
+    PROBE_QUERIES,
+    create_admit_command,
+)
 from tests.support.coordinator_log import build_admit_command
 from tests.support.repair import (
     admit_count,
