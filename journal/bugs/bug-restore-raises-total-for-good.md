@@ -7,7 +7,7 @@
 **Cause.** The steward lowered the total between the rollback and the restore. The restore reserved 0.4 for two decided attempts, and raised
 the total to cover them, as an earlier signed total allowed. One attempt was refunded, and its 0.2 became free budget.
 
-**Fix.** The restore adds that rise to `total_excess`, so each refund lowers the total again. The two other rises did so already.
+**Fix.** The restore adds that rise to `total_excess`, so each refund lowers the total again. `raise_exceeded_totals` did so already.
 
 **Test.** `test_refund_lowers_a_total_that_the_restore_raised`. It was not reproduced on real processes.
 
