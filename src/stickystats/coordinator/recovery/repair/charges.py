@@ -39,7 +39,8 @@ def create_copies(
         except InvalidRequest:
             continue
         first = _select_record(records.values())
-        is_abandoned = _is_abandoned(lost, records)
+        # An abandoned pooled release costs no quota.
+        is_abandoned = read_mechanism(definitions[0]) is not None and _is_aborted(lost, records)
         decision = NO_PAYER if is_abandoned else find_decision(machine, lost) or NO_PAYER
         other_payers = _list_other_payers(run, reader, lost, records, decision, is_abandoned)
         times_ms = {site: record.time_ms for site, record in records.items()}
@@ -97,12 +98,11 @@ def _find_logged_decision(machine: CoordinatorMachine, lost: LostRelease) -> Dec
     return Decision(request.analyst, request.votes.earlier_payers) if is_match else None
 
 
-def _is_abandoned(lost: LostRelease, records: dict[str, CommitRecord]) -> bool:
-    """An abandoned pooled release costs no quota. An abort is unsigned, so it needs two sites."""
+def _is_aborted(lost: LostRelease, records: dict[str, CommitRecord]) -> bool:
+    """An abort is unsigned, so it needs two sites."""
     first = _select_record(records.values())
     aborts = [site for site, attempt in lost.aborts if attempt >= first.attempt]
-    is_pooled = read_mechanism(first.definitions[0]) is not None
-    return is_pooled and len(records.keys() & aborts) >= min(2, len(records))
+    return len(records.keys() & aborts) >= min(2, len(records))
 
 
 def _select_record(records: Iterable[CommitRecord]) -> CommitRecord:
@@ -138,7 +138,7 @@ def _list_other_payers(
     for site, drawn_id, first in reader.list_first_releases(lost, records):
         source = first if site in first.records else lost
         # The exemption does not cover a draw that another release or attempt committed first.
-        is_exempt = is_abandoned and (source is lost or _is_abandoned(source, source.records))
+        is_exempt = is_abandoned and (source is lost or _is_aborted(source, source.records))
         if is_exempt and not _find_site_decision(lost, site):
             continue
         if first not in decisions:
