@@ -48,6 +48,16 @@ def get_refusal_code(coordinator, release_id, analyst):
     return select_refusal(coordinator.machine.get_release(release_id), analyst, False).code
 
 
+def repair_and_drop_absent_site(coordinator):
+    finish_repair(coordinator, ABSENT_SITE)
+    coordinator.submit(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
+    coordinator.settle_messages(ABSENT_SITE)
+    for name in SITE_NAMES[:2]:
+        [approval] = coordinator.list_approvals(name)
+        coordinator.sites[name].submit(approval.create_command(None))
+    finish_repair(coordinator, ABSENT_SITE)
+
+
 def test_confirmed_cancellation_is_not_retryable_after_a_rollback(coordinator):
     release_id = add_pending_request(coordinator)
     with coordinator.roll_back_on_exit():
@@ -117,13 +127,7 @@ def test_earlier_refusal_does_not_hide_a_lost_publication(
     disks.append(coordinator.copy_disks())
     document = coordinator.read_document(request_as(coordinator, "ada", FIRST))
     coordinator.boot_from_disks(disks[saved_step_count], True, ABSENT_SITE, is_cold_start=False)
-    finish_repair(coordinator, ABSENT_SITE)
-    coordinator.submit(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
-    coordinator.settle_messages(ABSENT_SITE)
-    for name in SITE_NAMES[:2]:
-        [approval] = coordinator.list_approvals(name)
-        coordinator.sites[name].submit(approval.create_command(None))
-    finish_repair(coordinator, ABSENT_SITE)
+    repair_and_drop_absent_site(coordinator)
     coordinator.machine.admission.gate.check_dataset(DATASET)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
     refusal = coordinator.submit(commands.CancelRelease("ada", release_id)).refusal
@@ -139,21 +143,77 @@ def test_earlier_refusal_does_not_hide_a_lost_publication(
         assert document and coordinator.read_document(release_id) == document
 
 
-@pytest.mark.parametrize("is_aborted", [False, True])
-def test_key_that_was_cancelled_and_sent_again_is_charged_once(coordinator, is_aborted):
+def add_keyed_request(coordinator, is_aborted):
     with coordinator.withhold_calls(Prepare, ABSENT_SITE):
         release_id = submit_call(coordinator, FIRST).release_id
     if is_aborted:
         coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
         finish_repair(coordinator)
+    return release_id
+
+
+def cancel_and_publish(coordinator, release_id):
+    cancel_release(coordinator, "ada", release_id)
+    assert submit_call(coordinator, FIRST).release_id == release_id
+    assert coordinator.read_document(release_id)
+
+
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_key_that_was_cancelled_and_sent_again_is_charged_once(coordinator, is_aborted):
+    release_id = add_keyed_request(coordinator, is_aborted)
     with coordinator.roll_back_on_exit():
-        cancel_release(coordinator, "ada", release_id)
-        assert submit_call(coordinator, FIRST).release_id == release_id
-        assert coordinator.read_document(release_id)
+        cancel_and_publish(coordinator, release_id)
     finish_repair(coordinator)
     coordinator.publish_snapshot(ABSENT_SITE, "next")
     assert submit_call(coordinator, FIRST).release_id == release_id
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
+
+
+@pytest.mark.parametrize("absence", ["late", "dropped_and_late", "dropped"])
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_key_that_was_sent_again_stays_bound_while_a_site_is_absent(
+    coordinator, is_aborted, absence
+):
+    release_id = add_keyed_request(coordinator, is_aborted)
+    disks = coordinator.copy_disks()
+    cancel_and_publish(coordinator, release_id)
+    coordinator.boot_from_disks(disks, True, ABSENT_SITE, is_cold_start=False)
+    if absence == "late":
+        finish_repair(coordinator, ABSENT_SITE)
+    else:
+        repair_and_drop_absent_site(coordinator)
+    if absence == "dropped":
+        del coordinator.sites[ABSENT_SITE]
+    finish_repair(coordinator)
+    coordinator.publish_snapshot(SITE_NAMES[0], "next")
+    outcome = submit_call(coordinator, FIRST)
+    assert get_quota_charges(coordinator, "ada") == ["0.1"]
+    if absence == "dropped":
+        assert outcome.refusal.code == "snapshot_retired"
+    else:
+        assert outcome.release_id == release_id
+
+
+@pytest.mark.parametrize("is_cancelled_again", [False, True])
+@pytest.mark.parametrize("silent_site", [None, ABSENT_SITE])
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_key_of_a_denied_commit_is_bound_until_a_later_cancellation(
+    coordinator, is_aborted, silent_site, is_cancelled_again
+):
+    release_id = add_keyed_request(coordinator, is_aborted)
+    disks = coordinator.copy_disks()
+    cancel_release(coordinator, "ada", release_id)
+    finish_repair(coordinator)
+    with coordinator.withhold_calls(Commit, ABSENT_SITE):
+        submit_call(coordinator, FIRST)
+    coordinator.boot_from_disks(disks, True, silent_site, is_cold_start=False)
+    if silent_site:
+        repair_and_drop_absent_site(coordinator)
+    finish_repair(coordinator)
+    if is_cancelled_again:
+        cancel_release(coordinator, "ada", release_id)
+    refusal = submit_call(coordinator, SECOND).refusal
+    assert (refusal and refusal.code) == (None if is_cancelled_again else "idempotency_conflict")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site records idempotency keys")

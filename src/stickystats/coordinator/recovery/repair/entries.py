@@ -76,6 +76,8 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         if release.document:
             _record_inherited_contexts(machine, release)
             _withdraw_superseded_requests(machine, release)
+            if machine.state.rules_version >= 3:
+                machine.archive.rebind_key_groups(request.release_id)
         elif has_uncharged_draws(machine, release):
             names = map(str.encode, chain([release.dataset], *release.snapshots.items()))
             request.release_id, request.network_snapshot_id = b"", hash_fields("site", *names)
@@ -114,6 +116,7 @@ def record_lost_commits(machine: CoordinatorMachine, command: RecordLostCommits)
             request.delivery.has_lost_commit = True
         elif isinstance(release := machine.archive.get_release(release_id), RefusedRelease):
             machine.archive.put_refusal(release_id, replace(release, has_lost_commit=True))
+            machine.archive.rebind_key_groups(release_id, is_aborted=True)
 
 
 def needs_denial(machine: CoordinatorMachine, commit: DeniedCommit) -> bool:
@@ -161,6 +164,8 @@ def record_denied_commits(machine: CoordinatorMachine, command: RecordDeniedComm
                 has_lost_commit=False,
             )
             machine.archive.put_refusal(commit.release_id, release)
+            if is_retryable:
+                machine.archive.rebind_key_groups(commit.release_id, is_aborted=True)
 
 
 def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:

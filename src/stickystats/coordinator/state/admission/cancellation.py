@@ -113,6 +113,7 @@ class Cancellations:
         if (request := self._state.requests.get(release_id)) is not None:
             if self._state.datasets[request.dataset].is_open:
                 return  # The request was admitted or decided since the epoch.
+            self._record_recoverable_keys(release_id, analyst, request)
             with self._queue.update_request(request):
                 self._defer_cancellations(request, [analyst])
             return  # Its keys stay bound, because lost entries can have sent them again.
@@ -120,7 +121,10 @@ class Cancellations:
         if isinstance(release, RefusedRelease) and release.is_retryable:
             requesters = tuple(dict.fromkeys([*release.requesters, analyst]))
             release = replace(release, requesters=requesters, dataset=cancellation.dataset)
+            self._record_recoverable_keys(release_id, analyst, None)
             self._cancel_aborted_request(release_id, release, analyst, is_administrator=False)
+            if release.has_lost_commit:
+                self._archive.rebind_key_groups(release_id, is_aborted=True)
 
     def apply_recovered_cancellations(self, request: Request) -> None:
         """Call when every member has reported, and so the undecided `request` must be aborted."""
@@ -169,6 +173,25 @@ class Cancellations:
         revoked_analysts = self._state.list_revoked_requesters(request.dataset)
         if analysts := {*request.delivery.deferred_cancellations, *revoked_analysts}:
             self._cancel_requesters(request, analysts)
+
+    def _record_recoverable_keys(
+        self, release_id: bytes, analyst: str, request: Request | None
+    ) -> None:
+        """Lost entries can have sent a cancelled key again, so a recovered commit rebinds it."""
+        archive = self._archive
+        named_groups = archive.list_aborted_key_groups(release_id)
+        groups = [item for item, name in named_groups if name == analyst]
+        groups = list(filter(archive.is_key_group_aborted, groups))
+        if request is not None:
+            owners = {item: name for name, item in request.delivery.key_groups_by_analyst.items()}
+            groups += [
+                it for it in request.delivery.key_groups if owners.get(it) in (None, analyst)
+            ]
+            if key_group := request.delivery.key_groups_by_analyst.get(analyst):
+                # For a later cancellation, as in `refuse_request`.
+                archive.put_aborted_key_groups(release_id, [*named_groups, (key_group, analyst)])
+        if groups:
+            archive.add_recoverable_key_groups(release_id, groups)
 
     def _list_running_sweeps(self) -> list[tuple[str | None, dict[str, Sweep]]]:
         """Return them by dataset. Those from before `rules_version` 3 have none."""

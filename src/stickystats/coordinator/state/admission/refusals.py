@@ -63,6 +63,8 @@ def refuse_request(
     for key_group, name in archive.list_aborted_key_groups(request.release_id):
         if name and select_refusal(release, name, False).code != "unavailable":
             archive.release_key_group(key_group)
+    if release.has_lost_commit:
+        archive.rebind_key_groups(request.release_id, is_aborted=True)
     queue.remove_request(request)
 
 
