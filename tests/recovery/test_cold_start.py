@@ -352,6 +352,28 @@ def test_release_waits_for_an_absent_site_whose_drop_needs_confirmation(network)
     assert network.call_api("POST", "/v1/releases?wait=60", body).status == 200
 
 
+def test_drop_after_a_detected_rollback_names_the_confirmation_and_its_risk(network):
+    coordinator = network.directory / "coordinator"
+    roll_back_disks = copy_disks(network, "coordinator")
+    request_count(network)
+    processes.stop_cluster(network.directory / "site-02")
+    roll_back_disks()
+    processes.start_cluster(coordinator)
+    drop_command = ("network", "roster", coordinator, "--dataset", "people", "--drop", "site-02")
+
+    def is_rollback_named():
+        result = run_command(*drop_command, check=False)
+        assert result.returncode == 1
+        return all(text in result.stderr for text in ("rolled back", "confirm-sites", "revocation"))
+
+    wait_until(is_rollback_named)
+    run_command("network", "confirm-sites", coordinator)
+    run_command(*drop_command)
+    approve_all(network.directory / "site-01")
+    body = {"dataset": "people", "statistics": [ages.create_new_count()]}
+    wait_until(lambda: network.call_api("POST", "/v1/releases?wait=60", body).status == 200)
+
+
 def test_limit_revoked_token_reads_on_old_disks_until_a_site_reports(network):
     with network.create_client() as client:
         revoked_token = client.create_analyst("ada").token

@@ -2,6 +2,7 @@
 
 import pytest
 
+from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.privacy.amounts import parse_amount
 from tests.coordinator.api.test_margins_after_drops import (
     OTHER_SITE,
@@ -80,3 +81,20 @@ def test_release_of_an_equal_roster_names_the_site_that_is_now_missing(log):
     assert log.machine.registry.list_missing_sites(network_id) == [SITES[2]]
     approve_active_roster(log)
     assert log.machine.registry.list_missing_sites(network_id) == []
+
+
+def test_repeat_that_races_a_return_gets_the_saved_release(log):
+    approve_active_roster(log)
+    release_id, _ = publish_counts(log, EVERYBODY)
+    change_rosters(log, 2)
+    command = build_command(log, EVERYBODY)
+    change_rosters(log, 3)
+    refusal = log.submit_command(command).refusal
+    assert refusal is not None and refusal.code == STALE_SCHEMA
+    assert publish_counts(log, EVERYBODY) == (release_id, 0)
+
+
+def test_rotation_without_equivalents_needs_no_second_lookup(log):
+    command = build_command(log, EVERYBODY)
+    log.rotate_snapshot(ROTATING_SITE, "s1")
+    assert log.submit_command(command).refusal is None

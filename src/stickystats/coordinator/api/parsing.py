@@ -116,7 +116,8 @@ class BodyParser:
 
         async def build_with_pin(selected_id: bytes | None) -> tuple[Admit, ParsedBody]:
             command, parsed = await self._build_on_network(caller, request, target, selected_id)
-            if selected_id != pinned_id:
+            has_rules_3 = self._backend.machine.state.rules_version >= 3
+            if selected_id != pinned_id or (selected_id is None and has_rules_3):
                 command = replace(command, lookup_network_id=current_id or b"")
             return command, parsed
 

@@ -105,3 +105,5 @@ def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> Non
                 ledger.quotas.replace_reservation(request, ledger.get_demand(request).quota)
         if sweep.is_finished:
             dataset.epoch_sweep = None
+            if machine.state.rules_version >= 3:
+                machine.admission.gate.record_lost_roster(name)

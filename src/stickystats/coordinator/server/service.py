@@ -62,6 +62,11 @@ SKIPPED_SITES_MESSAGE = (
     "the coordinator has rebooted, and has no report from {sites} to show that it lost no charge "
     "or revocation; if its disks are current, run `stickystats network confirm-sites` first"
 )
+SKIPPED_SITES_AFTER_ROLLBACK_MESSAGE = (
+    "the coordinator was rolled back, and has no report from {sites}, which can hold the only "
+    "record of a lost revocation; run `stickystats network confirm-sites` first, and repeat the "
+    "revocations and replacements of tokens since the time of its disks"
+)
 
 _decode_command = msgspec.msgpack.Decoder(tuple[Command, Call]).decode
 
@@ -162,6 +167,9 @@ class CoordinatorService:
             if self._host.application.machine.list_skipped_sites(command):
                 await self._backend.wait_for_revocations()
             if sites := ", ".join(self._host.application.machine.list_skipped_sites(command)):
+                check = self._host.application.machine.state.get_open_check()
+                if check is not None and check.has_rollback_id:
+                    raise RpcError(SKIPPED_SITES_AFTER_ROLLBACK_MESSAGE.format(sites=sites))
                 raise RpcError(SKIPPED_SITES_MESSAGE.format(sites=sites))
             outcome = await self._backend.submit_command(command, call)
         except Problem as problem:

@@ -66,7 +66,7 @@ class Admit(Message, frozen=True, tag=1):
     is_redirect_checked: bool = False  # Likewise.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
     protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
-    # Set if the API selected `network_snapshot_id` as an equivalent of the requested one: the
+    # Set without a pin, or if the API selected `network_snapshot_id` as an equivalent of one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
     lookup_network_id: Since8[bytes | None] = None
     # Per definition, for which its margin was resolved. Empty if all equal `site_count`, as they do

@@ -12,7 +12,7 @@ from stickystats.coordinator.state.admission.idempotency import bind_idempotency
 from stickystats.coordinator.state.admission.open_requests import Observer
 from stickystats.coordinator.state.admission.refusals import (
     collect_personal_refusals,
-    select_refusal,
+    find_own_refusal,
 )
 from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.admission.saved_release_lookup import index_legacy_releases
@@ -280,11 +280,10 @@ class CoordinatorMachine:
         def is_aborted(release_id: bytes) -> bool:
             """A client retries a retryable refusal with the same call."""
             release = self.get_visible_release(release_id)
-            if not isinstance(release, RefusedRelease):
-                return False
             if isinstance(command, commands.Admit) and self.state.rules_version >= 3:
-                return select_refusal(release, command.analyst, False).code == "unavailable"
-            return release.is_retryable
+                refusal = find_own_refusal(self.archive, release, command.analyst)
+                return refusal is not None and refusal.code == "unavailable"
+            return isinstance(release, RefusedRelease) and release.is_retryable
 
         return apply_call(self.state, self._records, call, command, apply_authenticated, is_aborted)
 

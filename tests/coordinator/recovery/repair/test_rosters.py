@@ -52,6 +52,33 @@ def test_lost_drop_is_listed_until_the_operator_repeats_it(coordinator):
     assert publish_documents(coordinator, [FIRST]) == documents
 
 
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("sites", [SITE_NAMES[:2], SITE_NAMES])
+def test_lost_drop_closes_the_gate_although_the_previous_roster_is_pinned(
+    coordinator, sites, is_restore
+):
+    roster_id = coordinator.dataset.roster_id
+    with (
+        coordinator.roll_back_on_exit(is_restore=is_restore),
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        # As while a request on the previous roster is open.
+        patch.setattr(coordinator.machine, "get_oldest_roster_versions", dict)
+        coordinator.change_roster(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    assert all(roster_id in site.dataset.roster_versions for site in coordinator.sites.values())
+    refusal = coordinator.submit(create_admit_command(ADMINISTRATOR, [FIRST])).refusal
+    assert refusal.code == "unavailable"
+    assert "--drop site-c" in refusal.detail and "--withdraw" in refusal.detail
+    assert list_status_problems(coordinator) == [refusal.detail]
+    coordinator.apply_command(ProposeRoster(DATASET, sites))
+    assert not list_status_problems(coordinator)
+    publish_documents(coordinator, [FIRST])
+    assert coordinator.sites["site-c"].dataset.charged == (
+        coordinator.sites["site-a"].dataset.charged if "site-c" in sites else 0
+    )
+
+
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdrawn):
     with coordinator.roll_back_on_exit():

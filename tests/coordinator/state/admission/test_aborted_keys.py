@@ -111,3 +111,18 @@ def test_personal_refusal_releases_the_key_although_the_request_is_aborted(log):
     log.refuse_release(release_id, Refusal("site_policy", ""), is_personal=True)
     log.refuse_release(release_id, RETRYABLE_REFUSAL)
     assert (get_refusal_code(log, release_id), is_key_bound(log)) == ("site_policy", False)
+
+
+def test_copy_of_an_aborted_call_joins_another_analysts_request(log, release_id):
+    log.admit_count(STATISTIC, "ben")
+    assert submit_call_copy(log).release_id == release_id
+    cancel_release(log, release_id, "ben")
+    assert is_requester(log, release_id) and is_key_bound(log)
+
+
+def test_copy_of_a_cancelled_call_joins_no_request(log, release_id):
+    log.admit_count(STATISTIC, "ben")
+    submit_call_copy(log)
+    cancel_release(log, release_id, "ana")
+    submit_call_copy(log)
+    assert not is_requester(log, release_id)

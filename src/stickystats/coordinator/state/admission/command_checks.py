@@ -170,9 +170,13 @@ class CommandChecks:
         if command.lookup_network_id is None:
             return False
         dataset = self._state.datasets[command.dataset]
+        is_current = command.lookup_network_id == (dataset.network_snapshot_id or b"")
+        if command.network_snapshot_id is None:  # A site's return brings equivalents to search.
+            if is_current or self.find_bound_network(command):
+                return False
+            return len(list_equivalent_networks(self._archive, network_id)) > 1
         release_id = get_release_id(network_id, list(map(get_statistic_id, command.definitions)))
         is_active = self._archive.get_network(network_id).record.roster_id == dataset.roster_id
-        is_current = command.lookup_network_id == (dataset.network_snapshot_id or b"")
         return not (is_current and (is_active or self.has_live_target(release_id, command)))
 
     def _may_miss_inherited_release(self, command: Admit) -> bool:

@@ -89,8 +89,40 @@ class Gate:
             remedy = "`stickystats network roster` lists what the proposed roster waits for"
         elif latest is not None:
             active = self._archive.get_roster(dataset.roster_id)
-            remedy = f"{describe_roster_remedy(latest, active)}; {REPAIR_ADVICE}"
+            remedy = describe_roster_remedy(latest, active)
+            if dataset.lost_roster_id:
+                remedy += (
+                    f", and otherwise runs `network roster --dataset {dataset_name} --withdraw`"
+                )
+            remedy += f"; {REPAIR_ADVICE}"
         return f"the coordinator has lost a roster change of {dataset_name!r}; {remedy}"
+
+    def record_lost_roster(self, dataset_name: str) -> None:
+        """Call once every member has reported in an epoch.
+
+        An open request keeps the previous roster pinned, so a lost activation can leave no trace.
+        A later roster that has every approval therefore counts as a lost change, until the operator
+        repeats or withdraws it. If a member has unpinned the active one, its steward decides.
+        """
+        if self._find_later_ids(dataset_name) is not None:
+            return
+        dataset = self._state.datasets[dataset_name]
+        active = self._archive.get_roster(dataset.roster_id)
+        approved = {
+            (roster.version, roster_id): roster
+            for roster_id in set().union(*self._list_pins(dataset_name))
+            if (roster := self._archive.find_roster(roster_id))
+            and roster.version > active.version
+            and not self._registry.get_unready_sites(dataset_name, roster_id)
+        }
+        if approved and approved[max(approved)].members != active.members:
+            _, dataset.lost_roster_id = max(approved)
+
+    def _list_pins(self, dataset_name: str) -> list[tuple[bytes, ...]]:
+        """Return each member's pinned roster ids."""
+        sites = self._list_members(dataset_name)
+        views = (self._registry.get_view(site, dataset_name) for site in sites)
+        return [view.roster_ids for view in views if view]
 
     def _list_members(self, dataset_name: str) -> list[str]:
         return self._archive.get_roster(self._state.datasets[dataset_name].roster_id).site_names
@@ -102,16 +134,16 @@ class Gate:
         return [site for site in self._list_members(dataset_name) if site in unchecked_sites]
 
     def _find_later_ids(self, dataset_name: str) -> set[bytes] | None:
-        """Return the rosters of the members that have unpinned the active one, if there are any.
+        """Return `lost_roster_id`, or the rosters of any members that have unpinned the active one.
 
         A site unpins a roster only after the coordinator has activated a later one.
         """
         if not self._state.rollback_id:
             return None
+        if (dataset := self._state.datasets[dataset_name]).lost_roster_id:
+            return {dataset.lost_roster_id}
         if dataset_name not in self._later_roster_ids:
-            dataset, sites = self._state.datasets[dataset_name], self._list_members(dataset_name)
-            views = filter(None, (self._registry.get_view(site, dataset_name) for site in sites))
-            pins = [view.roster_ids for view in views if dataset.roster_id not in view.roster_ids]
+            pins = [ids for ids in self._list_pins(dataset_name) if dataset.roster_id not in ids]
             self._later_roster_ids[dataset_name] = set().union(*pins) if pins else None
         return self._later_roster_ids[dataset_name]
 

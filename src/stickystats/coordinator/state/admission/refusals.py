@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.admission.saved_release_lookup import add_earlier_release
-from stickystats.coordinator.state.archive import Archive, RefusedRelease
+from stickystats.coordinator.state.archive import Archive, ClosedRelease, RefusedRelease
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.protocol.policy import is_requester_refusal
@@ -113,6 +113,19 @@ def find_missed_refusal(archive: Archive, request: Request, analyst: str) -> Ref
         select_refusal(release, analyst, False) if isinstance(release, RefusedRelease) else None
     )
     return request.delivery.personal_refusals.get(analyst, earlier)
+
+
+def find_own_refusal(
+    archive: Archive, release: Request | ClosedRelease | None, analyst: str
+) -> Refusal | None:
+    """Return what ended the latest request of `analyst`, also while another analyst's is open."""
+    if isinstance(release, RefusedRelease):
+        return select_refusal(release, analyst, False)
+    if isinstance(release, Request) and all(
+        item.analyst != analyst for item in release.active_requesters
+    ):
+        return find_missed_refusal(archive, release, analyst)
+    return None
 
 
 def select_refusal(release: RefusedRelease, analyst: str, is_administrator: bool) -> Refusal:

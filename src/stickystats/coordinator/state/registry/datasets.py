@@ -262,6 +262,7 @@ class Registry:
             if self._state.rules_version >= 3:
                 index_rosters(self._archive, dataset.roster_id, *proposed_ids)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
+            dataset.lost_roster_id = None
             self._state.offer_version += 1
         if self._state.rules_version >= 3 and dataset.network_snapshot_id is not None:
             version = self._archive.get_network(dataset.network_snapshot_id).record.schema_version
@@ -484,6 +485,8 @@ class Registry:
                 command.sites,
             )
         )
+        if dataset.proposed_roster_id is None:
+            dataset.lost_roster_id = None
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
     def propose_renewal(self, name: str) -> None:
