@@ -13,6 +13,9 @@ other members. The gate stays closed until a roster is activated, or the operato
 **Rejected, without a trial.** Sites could log each activation, but a failure before that entry would leave the same bug. A recovered release on the
 later roster proves an activation, but there may be none. Every activation has all approvals before it, so that test has no such window.
 
+Seeds 46000011, 46000044 and 46000082 of `outages_with_rollback` then stalled. Each had lost a drop, and its operator had since decided to return
+that site, which took no command. The simulated operator now withdraws the lost change, as the status says.
+
 **Test.** `test_lost_drop_closes_the_gate_although_the_previous_roster_is_pinned`
 
 **Cost.** A change that had every approval and was then withdrawn closes the gate after each rollback, until the operator withdraws it again.

@@ -59,7 +59,8 @@ class Operator:
         if len(dataset.schemas) < self._schema_count and is_due:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
-        if roster.site_names != self._members:
+        has_lost_change = dataset.lost_roster_id and not dataset.proposed_roster_id
+        if roster.site_names != self._members or has_lost_change:  # Equal sites withdraw it.
             return ProposeRoster(name, tuple(self._members))
         if releases := list_holding_releases(machine, name):
             self._world.counters["drop held"] += 1
