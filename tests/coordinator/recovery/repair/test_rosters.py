@@ -79,6 +79,19 @@ def test_lost_drop_closes_the_gate_although_the_previous_roster_is_pinned(
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch awaits the added site")
+def test_lost_addition_closes_the_gate_although_the_added_site_reports_late(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    disks = coordinator.copy_disks()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(coordinator.machine, "get_oldest_roster_versions", dict)
+        coordinator.change_roster(*SITE_NAMES)
+    coordinator.boot_from_disks(disks, True, "site-c", is_cold_start=False)
+    finish_repair(coordinator, "site-c")
+    finish_repair(coordinator)
+    assert not coordinator.machine.admission.gate.is_open(DATASET)
+
+
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_approval_without_an_activation_is_only_a_notice(coordinator, is_withdrawn):
     with coordinator.roll_back_on_exit():
