@@ -32,3 +32,5 @@ at no cost, and 300 with the division last.
 
 **Cost.** The rule is conservative: it also refuses `a / b - c / d` at the edge 0, and thresholds that no patient's value equals. Such a
 request must divide last. A mean or a variance is not checked.
+An independent tester (a model) wrote 36 ordinary formulas without knowing the rule. All repeated 0.7.0's bytes, and 14 were refused as new
+requests, such as a BMI with `* 703` after the division. One refusal was false: beside an unused `1 / 3`, the literal 0.333333 is the same node.
