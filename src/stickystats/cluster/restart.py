@@ -58,7 +58,7 @@ def restart_replicas(
 
 
 def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
-    """Return the state of the group of `name`; raise `ValueError` if it needs no override."""
+    """Return the state of the group of `name`; raise `ValueError` if an override is no remedy."""
     nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
 
@@ -69,6 +69,9 @@ def check_quorum_override(directory: Path, name: str) -> list[NodeStatus]:
             )
 
     statuses = uvloop.run(get_group_statuses())
+    for status in statuses:
+        if status.history_conflict:
+            raise ValueError(f"{status.name}: {status.history_conflict}")
     for status in statuses:
         if status.state == "leader":
             raise ValueError(f"{status.name} leads {status.group}, so no override is needed")

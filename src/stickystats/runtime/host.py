@@ -213,6 +213,7 @@ class Host(Generic[A]):
             "is_diverged": self.comparison.is_diverged,
             "is_disputed": self.comparison.is_disputed,
             "differing_replicas": sorted(self.comparison.differing_names),
+            "history_conflict": raft.history.describe_conflict(),
             "copied_from": sorted(replica.provenance.origin_names - {raft.name}),
         }
 

@@ -170,19 +170,25 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
 def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:
     replicas_by_problem: dict[str, list[str]] = {}
     led_groups = led_groups | {status.group for status in statuses if status.is_disputed_leader}
+    conflicting_groups = {status.group for status in statuses if status.history_conflict}
     for status in statuses:
-        for problem in _list_problems(status, status.group in led_groups):
+        group = status.group
+        for problem in _list_problems(status, group in led_groups, group in conflicting_groups):
             replicas_by_problem.setdefault(problem, []).append(status.name)
     for problem, names in replicas_by_problem.items():
         print(escape_controls(f"{', '.join(names)}: {problem}"))
 
 
-def _list_problems(status: "NodeStatus", has_leader: bool) -> list[str]:
+def _list_problems(status: "NodeStatus", has_leader: bool, has_conflict: bool) -> list[str]:
     if status.state == "down" and status.pid:
         return [status.details["error"]]
     if status.state == "recovering" and not status.is_trusted and not status.is_suspended:
+        if status.history_conflict:
+            return [status.history_conflict]
         if has_leader:
             return ["not caught up yet; replace no other disk of its group until it is a follower"]
+        if has_conflict:  # An override could discard the only copy of confirmed changes.
+            return ["its disk is not trusted"]
         if status.details.get("term") == 0:
             return [_WAITING_FOR_PEERS]
         return ["its disk is not trusted; start every replica, or see `cluster override-quorum`"]

@@ -77,6 +77,11 @@ class NodeStatus(msgspec.Struct, frozen=True):
         return bool(self.details.get("is_diverged") or self.details.get("is_disputed"))
 
     @property
+    def history_conflict(self) -> str | None:
+        """The problem that it reports if it has committed entries which a peer's disk lacks."""
+        return self.details.get("history_conflict")
+
+    @property
     def is_disputed_leader(self) -> bool:
         """A disputed replica can lead the log, although it does no work for the application."""
         return bool(self.details.get("is_disputed")) and self.details["leader"] == self.name
