@@ -32,3 +32,9 @@ allowed 1 s at a load average of 40.
 logs were lost, and ten runs on four overloaded cores passed, so the cause is inferred. The test stops all calls to the last site
 after its vote, which only the leader's memory has. A successor cannot ask again, so nothing commits. A forced election at that step
 gives the same timeout. The setup is now repeated if the coordinator's term has changed. Without an election, the timeout still fails it.
+
+## A resync left its group disputed
+
+`test_resync_after_a_reboot_keeps_the_state_with_more_records` failed once, on 2 busy cores. It resyncs each replica that the holder lists as
+differing, and had waited only until each list had one name. The logs show that the emptied replica had copied the other state, and that only one of
+the two was resynced, so the holder had not compared both yet. The group stayed disputed, as it must. The test now waits until the lists agree.

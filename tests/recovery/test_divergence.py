@@ -182,13 +182,18 @@ def test_resync_after_a_reboot_keeps_the_state_with_more_records(create_network,
         arguments = ("cluster", "resync", network.directory, "--node", name)
         return run_command(*arguments, check=False)
 
+    def has_every_comparison():
+        """A replica can list one differing peer before it has compared the other."""
+        peers = {name: get_details(network, name)["differing_replicas"] for name in names}
+        return all(peers[a] and all(a in peers[b] for b in peers[a]) for a in names)
+
     change_checkpoint(network, holder, add_revocation, running_count=2)
     wait_until(lambda: all(get_details(network, name)["is_disputed"] for name in names[:2]))
     network.wipe_node(names[2])
     for name in names:
         network.reboot_node(name)
     network.start_node(*names)
-    wait_until(lambda: all(get_details(network, name)["differing_replicas"] for name in names))
+    wait_until(has_every_comparison)
     assert "override-quorum" not in get_status_text(network)
 
     result = resync_replica(holder)
