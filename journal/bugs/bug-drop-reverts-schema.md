@@ -46,6 +46,28 @@ fix, and passed 200 with it. 1,137 simulator seeds with extensions, drops and ro
 no 503 (one run). While a member is down, new releases get 503 instead of 202. A vocabulary that is approved after a drop
 now applies without a rotation.
 
+## Four regressions of the renewal and of the vocabulary check
+
+**Found by** an independent tester (a model).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| New releases got 503 until a steward approved a renewal. | The coordinator compared only K, but the steward's last approval was a withdrawn roster. | Both sides call `is_roster_covered`. The estimate lists the wait. |
+| An undone publication raised a saved request's charge from 50 to 100. | A renewal kept a version that no request had used. | It needs `requested_schema_version`, which a request on the current network snapshot raises. |
+| A restore that lost a renewal closed the gate, after a steward had set K to 0. | The sites had unpinned the restored roster. | If every member has pinned the renewal and no other later roster, the coordinator repeats it. |
+| Backups and the status omitted a lost vocabulary that a pin needed. | A network snapshot can have a version that no unretired snapshot has. | Every version from the lowest snapshot's to the highest that has been current is in use. |
+
+**Test.** The same two files.
+
+**Cost.** A lost vocabulary that was ever published fails backups until it is uploaded again.
+
+No request triggers a renewal, and a return triggers at most one. An old pin does record its equivalent under the active
+roster with the old version, so the next return to those snapshots needs a renewal again. Recording it with the later
+version was rejected: the `snapshot` in that release's document would then select another statistic.
+
+A restore that loses several renewals, and leaves a current network snapshot with the later schema, still needs the
+approval of a steward who has set K to 0. It looks like a lost drop and return.
+
 ## What stays open
 
 A renewal needs every member's standing approval, and no other proposed roster. A strict expected failure shows the bug

@@ -114,6 +114,20 @@ def set_standing_approvals(coordinator, sites):
     coordinator.settle_messages()
 
 
+def test_repair_keeps_the_schema_after_a_lost_manual_return_and_drop(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES)
+        test_restrictions.publish_values(coordinator, "abc", "site-c")
+        first = request_values(coordinator, HISTOGRAM)
+        coordinator.change_roster(*SITE_NAMES[:2])
+        assert_free_repeat(coordinator, HISTOGRAM, first)
+    finish_repair(coordinator)
+    assert_free_repeat(coordinator, HISTOGRAM, first)
+    new_values = request_values(coordinator, HISTOGRAM | {"where": "age > 1"})
+    assert set(map(len, new_values.values())) == {3}
+
+
 def test_repair_keeps_the_schema_after_a_lost_return_and_drop(coordinator):
     set_standing_approvals(coordinator, SITE_NAMES)
     activate_roster(coordinator, 2)
@@ -180,6 +194,53 @@ def test_pins_keep_their_releases_after_a_renewal(coordinator):
     assert coordinator.dataset.network_snapshot_id not in release_ids
     assert {item: request_pinned(item) for item in release_ids} == release_ids
     assert coordinator.get_site_accounts() == accounts
+
+
+@pytest.mark.parametrize("has_later_snapshot", [False, True])
+def test_lost_renewal_is_repeated_without_a_standing_approval(coordinator, has_later_snapshot):
+    set_standing_approvals(coordinator, SITE_NAMES)
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+    with coordinator.roll_back_on_exit():
+        request_values(coordinator, HISTOGRAM)
+        make_current(coordinator, "site-c", "ab")
+        if has_later_snapshot:
+            coordinator.publish_snapshot("site-a", "newer")
+        first, renewal_id = request_values(coordinator, HISTOGRAM), coordinator.dataset.roster_id
+        coordinator.sites["site-a"].submit(UpdatePolicy(DATASET, max_dropped_sites=0))
+        coordinator.settle_messages()
+        for site in coordinator.sites.values():
+            assert list(site.dataset.roster_versions) == [renewal_id]
+    finish_repair(coordinator)
+    assert coordinator.dataset.roster_id == renewal_id
+    assert_free_repeat(coordinator, HISTOGRAM, first)
+    assert len(request_values(coordinator, HISTOGRAM | {"where": "age > 1"})) == len(SITE_NAMES)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_only_a_return_triggers_a_renewal_and_at_most_one(coordinator, seed):
+    generator, pins = random.Random(seed), [coordinator.dataset.network_snapshot_id]
+    set_standing_approvals(coordinator, SITE_NAMES)
+    coordinator.publish_snapshot("site-c", "second")
+    pins.append(coordinator.dataset.network_snapshot_id)
+    test_restrictions.publish_values(coordinator, "abc", "site-c")
+
+    def get_roster_version():
+        assert coordinator.dataset.proposed_roster_id is None
+        return coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).version
+
+    first_version = get_roster_version()
+    for step in range(8):
+        version = get_roster_version()
+        pins.append(coordinator.dataset.network_snapshot_id)
+        body = create_body(HISTOGRAM | {"where": f"age > {step}"})
+        for pin in generator.sample(pins, len(pins)):
+            for _ in range(2):  # The first use of an old pin only records its equivalent.
+                coordinator.submit(parse_request(coordinator, body | {"snapshot": pin.hex()})[0])
+                coordinator.settle_messages()
+            assert get_roster_version() == version
+        make_current(coordinator, "site-c", generator.choice(["ab", "second", "abc"]))
+        assert get_roster_version() <= version + 1
+    assert get_roster_version() > first_version
 
 
 def make_current(coordinator, site, snapshot):
@@ -354,8 +415,12 @@ def test_later_pin_never_gets_the_schema_of_a_restored_network_snapshot(coordina
         coordinator.change_roster(*SITE_NAMES[:2])
         request_values(coordinator, HISTOGRAM)
         pin = {"snapshot": coordinator.dataset.network_snapshot_id.hex()}
+        # With a further pinned roster, the coordinator cannot infer which one was active.
+        coordinator.apply_command(ProposeRoster(DATASET, tuple(SITE_NAMES)))
+        coordinator.approve_offers("site-a")
     finish_repair(coordinator)
-    coordinator.approve_offers()
+    coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-c")))  # It defers a renewal.
+    coordinator.approve_offers(*SITE_NAMES[:2])
     finish_repair(coordinator)
     assert coordinator.dataset.network_snapshot_id == restored_id
     command, _ = parse_request(coordinator, create_body(HISTOGRAM) | pin)

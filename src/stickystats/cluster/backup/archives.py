@@ -60,7 +60,6 @@ from stickystats.cluster.provisioning.staging import stage_directory
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
 from stickystats.consensus.storage.overlay import Overlay
-from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
@@ -455,8 +454,8 @@ def _check_vocabularies(directory: Path, role: Role) -> MissingVocabularies:
     """Verify and delete the extracted files, and return the pinned vocabularies that they omit."""
     if role == "site":
         return MissingVocabularies()
-    with _open_coordinator_ledger(directory) as (_, state, records):
-        missing = find_missing_vocabularies(directory, state, Archive(records))
+    with _open_coordinator_ledger(directory) as (_, state, _):
+        missing = find_missing_vocabularies(directory, state)
     restore_vocabularies(directory, [])
     return missing
 

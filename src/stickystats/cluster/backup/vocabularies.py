@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from stickystats.cluster.monitoring.status import Node, get_member_pid
 from stickystats.cluster.processes import POLL_INTERVAL_S
-from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.schemas import list_used_schemas
 from stickystats.store.vocabulary.blocks import BlockFile, open_complete_file
@@ -48,14 +47,14 @@ class MissingVocabularies(NamedTuple):
 
 
 def find_missing_vocabularies(
-    extracted_directory: Path, state: CoordinatorState, archive: Archive
+    extracted_directory: Path, state: CoordinatorState
 ) -> MissingVocabularies:
     """Return the vocabularies that `state` pins and the extracted backup lacks."""
     schemas = (schema for dataset in state.datasets.values() for schema in dataset.schemas)
     digests = frozenset(filter(None, map(get_pinned_digest, schemas))).difference(
         VocabularyDirectory(extracted_directory).list_digests()
     )
-    used_digests = digests.intersection(map(get_pinned_digest, list_used_schemas(state, archive)))
+    used_digests = digests.intersection(map(get_pinned_digest, list_used_schemas(state)))
     names = [f"vocabulary {digest[:12]}" for digest in sorted(used_digests)]
     return MissingVocabularies(digests, ", ".join(names))
 

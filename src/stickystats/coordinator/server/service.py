@@ -101,7 +101,7 @@ class CoordinatorService:
             config,
             self._transport,
             lambda: self._host.application.machine.state.datasets,
-            lambda: list_used_schemas((it := self._host.application.machine).state, it.archive),
+            lambda: list_used_schemas(self._host.application.machine.state),
         )
         self._operations.list_vocabulary_problems = self._vocabulary_sync.list_problems
         self._operations.list_pending_vocabularies = self._vocabulary_sync.list_pending_digests

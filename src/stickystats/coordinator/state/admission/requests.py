@@ -36,7 +36,7 @@ from stickystats.coordinator.state.model import (
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
-from stickystats.coordinator.state.registry.roster_renewal import check_renewal
+from stickystats.coordinator.state.registry.roster_renewal import check_renewal, record_request
 from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
 from stickystats.coordinator.state.request_parts import QuotaReservation, RequestForm
 from stickystats.coordinator.state.transitions import Event, must_wait
@@ -263,6 +263,7 @@ class Admission:
             contexts = [(command.schema_version, site_count)]
             for identifier in (network_id, request.release_id):
                 self._archive.add_inherited_contexts(identifier, contexts)
+        record_request(self._state, self._archive, network_id, command.schema_version)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
 

@@ -489,12 +489,14 @@ class Registry:
             dataset.lost_roster_id = None
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
+    def create_renewal(self, name: str) -> Roster:
+        """Return the active roster's members under a later version; see `roster_renewal`."""
+        active = self._archive.get_roster(self._state.datasets[name].roster_id)
+        return replace(active, version=self._select_version(active, active.site_names))
+
     def propose_renewal(self, name: str) -> None:
-        """Propose the active roster's members under a later version; see `roster_renewal`."""
         dataset = self._state.datasets[name]
-        active = self._archive.get_roster(dataset.roster_id)
-        renewal = replace(active, version=self._select_version(active, active.site_names))
-        dataset.proposed_roster_id = self._archive.put_roster(renewal)
+        dataset.proposed_roster_id = self._archive.put_roster(self.create_renewal(name))
         dataset.transitional_roster_ids = {}
         self._state.offer_version += 1
 

@@ -14,7 +14,6 @@ from hashlib import sha256
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Dataset, describe_sites
 from stickystats.coordinator.state.registry.sites import is_removed
 from stickystats.protocol.messages import DatasetView
@@ -98,21 +97,28 @@ def _has_vocabulary(dataset: Dataset, digests: Sequence[bytes], schema: bytes) -
     )
 
 
-def list_used_schemas(state: CoordinatorState, archive: Archive) -> list[bytes]:
-    """Return those under which a request can run now, or a site can publish a new snapshot."""
-    schemas, sites = [], [site for site in state.sites.values() if not is_removed(site)]
+def list_used_schemas(state: CoordinatorState) -> list[bytes]:
+    """Return those that a request or a site's next snapshot can need.
+
+    A repeat of a saved request needs its pin's version even after a retirement. A network snapshot
+    can have any version from its members' lowest to the highest that has been current.
+    """
+    schemas = []
     for name, dataset in state.datasets.items():
         versions: set[int | None] = {len(dataset.schemas)}
-        requests = [item for item in state.requests.values() if item.dataset == name]
-        network_ids = {dataset.network_snapshot_id, *(it.network_snapshot_id for it in requests)}
-        for network_id in filter(None, network_ids):
-            versions.add(archive.get_network(network_id).record.schema_version)
+        snapshot_versions: set[int | None] = set()
         versions_by_digest = get_schema_versions(dataset)
-        for view in filter(None, (site.datasets.get(name) for site in sites)):
-            versions.update(map(versions_by_digest.get, list_approved_digests(dataset, view)[-1:]))
-            for snapshot, item in view.snapshots.items():
-                if not item.is_retired:
-                    versions.add(find_snapshot_version(dataset, view, snapshot))
+        for site in state.sites.values():
+            if (view := site.datasets.get(name)) is None:
+                continue
+            snapshot_versions.update(
+                find_snapshot_version(dataset, view, snapshot) for snapshot in view.snapshots
+            )
+            if not is_removed(site):
+                digests = list_approved_digests(dataset, view)[-1:]
+                versions.update(map(versions_by_digest.get, digests))
+        if known := list(filter(None, snapshot_versions)):
+            versions.update(range(min(known), max(dataset.min_schema_version, *known) + 1))
         schemas += [dataset.schemas[version - 1] for version in filter(None, versions)]
     return schemas
 
