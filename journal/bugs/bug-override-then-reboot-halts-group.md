@@ -17,5 +17,5 @@ simulator showed in 22 of about 55,000 seeds. But it lost confirmed changes, [in
 **Rejected.** Asking whether the other history has a boot of A after the fork. That misses an abandoned override too.
 
 **Tests.** In `tests/consensus/test_history.py`: `test_replica_that_missed_an_override_reports_the_conflict`, and the expected failures
-`test_replica_that_missed_an_override_rejoins_*`. Seed 118 of the simulator's `swarm` shows the halt, and is an expected failure in
-`tests/simulation/test_simulation.py`.
+`test_replica_that_missed_an_override_rejoins_*`. Seed 118 of the simulator's `swarm` showed the halt at 435d5486. Later messages
+changed its schedule, so it passes, and is in the suite's range of seeds again. That fixed nothing.

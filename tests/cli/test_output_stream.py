@@ -7,6 +7,8 @@ import subprocess
 import sys
 import termios
 
+import pytest
+
 from tests.support.network import run_command, wait_until
 
 PIPE_SIZE_BYTES = 4096
@@ -30,3 +32,12 @@ def test_unbuffered_output_is_complete_after_an_interrupted_write():
         os.waitpid(process.pid, os.WUNTRACED)
         process.send_signal(signal.SIGCONT)
         assert pipe.read() == run_command("schema", "omop").stdout
+
+
+@pytest.mark.parametrize("options", [[], ["-u"]])
+def test_failed_write_is_one_error_line(options):
+    command = [sys.executable, *options, "-m", "stickystats", "--version"]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stderr.count("\n")) == (1, 1)
+    assert "No space left" in result.stderr

@@ -31,8 +31,6 @@ from tests.simulation.simulation import Simulation
 
 # The rarest planted bug shows in about one seed of 23, so a change of timing rarely hides it.
 MAX_SEARCHED_SEEDS = 150
-# After a quorum override, one survivor becomes untrusted before the bypassed replica has rejoined.
-OVERRIDE_HALT_SEED = 118
 EXPECTED_COVERAGE = {
     *(f"fault: {name}" for name in FAULT_NAMES),
     *(f"reply: {name}" for name in ("Vote", "Committed", "Aborted", "NotPrepared", "Failure")),
@@ -106,15 +104,9 @@ def run_passing_seeds(seeds, preset="swarm"):
 
 
 def test_swarm_keeps_every_promise_and_reaches_the_rare_branches():
-    seeds = [seed for seed in range(150) if seed != OVERRIDE_HALT_SEED]
-    counters = run_passing_seeds(seeds) + run_passing_seeds(range(6), "incarnations")
+    counters = run_passing_seeds(range(150)) + run_passing_seeds(range(6), "incarnations")
     counters += run_passing_seeds(range(10), "replacements")
     assert EXPECTED_COVERAGE - counters.keys() == set()
-
-
-@pytest.mark.xfail(strict=True, reason="an abandoned override has the same disks and witnesses")
-def test_group_resumes_after_an_override_and_the_loss_of_one_trusted_replica():
-    run_passing_seeds([OVERRIDE_HALT_SEED])
 
 
 def test_swarm_keeps_every_promise_with_mixed_schema_versions():

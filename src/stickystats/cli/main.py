@@ -5,6 +5,8 @@ import io
 import os
 import sys
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from importlib import import_module
 from typing import Annotated, Any
 
@@ -91,9 +93,9 @@ def create_app(command: str | None = None) -> typer.Typer:
 def main() -> None:
     """Run a command. An expected failure prints one line and exits with status 1."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # No command uses BLAS; skip its threads.
-    _buffer_output()
     try:
-        create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="stickystats")
+        with _buffer_output():
+            create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="stickystats")
     except Exception as error:
         if needs_traceback(error):
             raise
@@ -103,13 +105,22 @@ def main() -> None:
         gc.freeze()  # Collecting every imported module at exit takes about 40 ms.
 
 
-def _buffer_output() -> None:
+@contextmanager
+def _buffer_output() -> Iterator[None]:
     """With `PYTHONUNBUFFERED`, `print` drops the rest of a write that a signal interrupts."""
     stream = sys.stdout
     if isinstance(raw_stream := getattr(stream, "buffer", None), io.FileIO):
         sys.stdout = io.TextIOWrapper(
             io.BufferedWriter(raw_stream), stream.encoding, stream.errors, line_buffering=True
         )
+    try:
+        yield
+    finally:
+        try:
+            print(end="", flush=True)
+        except OSError:  # The interpreter's last flush would fail too, and exit with status 120.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+            raise
 
 
 def _print_version(is_requested: bool) -> None:
