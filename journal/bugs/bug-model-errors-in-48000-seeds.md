@@ -21,8 +21,20 @@ after 5 s, as the runbook says. `test_replica_that_missed_an_override_rejoins_af
 
 ## Two checks that were too loose
 
-- The analyst of an unsigned first commit can now pay only if the rollback lost every decision on the draw. The first decided analyst
-  is accepted too, since that is the true payer.
+- The analyst of an unsigned first commit can now pay only if the rollback lost every decision on the draw.
 - A release can keep schema version 2 only if a site that published it is absent or was rolled back. It must keep it once an attempt has
   used it, unless a pin, a key or a rollback can select an earlier network snapshot. A planted bug that keeps no version is now detected
   within 150 seeds of `schemas` with a drop.
+
+## The review of these changes
+
+An independent tester (a model) planted faults against each changed check, and narrowed three.
+
+| Check | Planted fault | Detected before; after |
+|---|---|---|
+| The operator withdraws a lost roster change. | The active roster is marked as lost. | 0; 20 of 24 seeds |
+| A denial ends a recovered cancellation. | `record_denied_commits` does nothing. | 0; 5 of 6 seeds |
+| The payer of an unsigned first commit | None. It had also accepted the first decided analyst, which no seed needed. | |
+
+The model does not detect a denial that undoes a later cancellation; `test_lost_cancellations.py` does. Seed 9431071 of `cancellations`, with a forced
+upgrade, charges the analyst of a cheating coordinator's commit under the rules of 0.7.0, for which the model has no case.

@@ -125,7 +125,7 @@ class RecoveryChecker:
                 self._inspect_recovery(item, state)
         elif isinstance(command, RecordDeniedCommits):
             for commit in command.commits:
-                self._inspect_denial(commit, archive)
+                self._inspect_denial(commit, state, archive)
         elif isinstance(command, FinishRepair) and command.epoch == state.epoch:
             for site in command.sites:
                 entry = self._world.sites[site].history.entries[-1]
@@ -147,7 +147,7 @@ class RecoveryChecker:
             message = f"P4: the recovered cancellation of {analyst} had no effect"
             require(request or not is_retryable, message)
 
-    def _inspect_denial(self, commit, archive):
+    def _inspect_denial(self, commit, state, archive):
         """A cancellation ends only the requests that precede it."""
         self._world.counters["commit denied"] += 1
         attempts = self._world.models[commit.dataset].attempts
@@ -162,6 +162,8 @@ class RecoveryChecker:
             if item[1:] == key and archive.has_cancellation(item[0])
         ):
             self._expected_refusals.pop(key, None)
+            message = f"P4: {commit.payer} reads the charged attempt {commit.attempt} as cancelled"
+            require(not has_cancelled_outcome(state, archive, *key), message)
 
     def _inspect_recovery(self, item, state):
         self._world.counters["cancellation recovered"] += 1
@@ -170,6 +172,21 @@ class RecoveryChecker:
         request = state.requests.get(item.release_id)
         if request is None or not state.datasets[item.dataset].is_open:
             self._expected_refusals[item.release_id, item.analyst] = request and request.sequence
+
+
+def has_cancelled_outcome(state, archive, release_id, analyst):
+    """Return whether `analyst` reads `cancelled`, or will when the undecided request ends."""
+    if request := state.requests.get(release_id):
+        if request.is_decided:
+            return False
+        if analyst in request.delivery.deferred_cancellations:
+            return True
+        refusal = request.delivery.personal_refusals.get(analyst)
+        is_active = any(item.analyst == analyst for item in request.active_requesters)
+        return not is_active and refusal is not None and refusal.code == "cancelled"
+    release = archive.get_release(release_id)
+    is_refused = isinstance(release, RefusedRelease)
+    return is_refused and select_refusal(release, analyst, False).code == "cancelled"
 
 
 def list_cancellations(state):

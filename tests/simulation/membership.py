@@ -21,6 +21,7 @@ class Operator:
         self._spare_names, self._dropped_names = spare_names, []
         self._members = sorted(dataset.members)
         self._schema_count = 1
+        self._proposed_site_names = set()  # Of each `ProposeRoster`, in any history of the log.
 
     def extend_schema(self):
         yield self._random.uniform(0, self._world.profile.duration_ms / 2)
@@ -60,7 +61,10 @@ class Operator:
             return ExtendSchema(encode_schema(self._world.schemas[name][1]))
         roster = machine.archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
         has_lost_change = dataset.lost_roster_id and not dataset.proposed_roster_id
+        if has_lost_change and roster.site_names == self._members:
+            self._check_lost_roster(machine.archive.get_roster(dataset.lost_roster_id), roster)
         if roster.site_names != self._members or has_lost_change:  # Equal sites withdraw it.
+            self._proposed_site_names.add(tuple(self._members))
             return ProposeRoster(name, tuple(self._members))
         if releases := list_holding_releases(machine, name):
             self._world.counters["drop held"] += 1
@@ -72,6 +76,14 @@ class Operator:
             is_blocked = all(self._world.sites[it].is_offline for it in cold_start.unchecked_sites)
             return ConfirmSites(()) if is_blocked else None  # As the runbook says.
         return None
+
+    def _check_lost_roster(self, lost, active):
+        """Withdraw only a later roster with other sites, which this operator has proposed."""
+        is_change = lost.version > active.version and lost.site_names != active.site_names
+        is_proposed = tuple(lost.site_names) in self._proposed_site_names
+        message = f"P7: the gate waits for {lost.site_names}, which is not a lost roster change"
+        require(is_change and is_proposed and self._world.coordinator.rollback_count, message)
+        self._world.counters["lost roster change withdrawn"] += 1
 
     def _has_member_without_schema(self, machine):
         """Return whether the proposed roster waits for a schema that both sides have lost."""

@@ -6,8 +6,8 @@ NO_PAYER = ""
 
 
 def list_unsigned_payers(model, name, draw):
-    """Return the analysts of the first commit and of the first decision, if a repair charged that
-    commit and no decision survives. Otherwise return an empty set.
+    """Return the analyst of the first commit, if a repair charged that commit and no decision
+    survives. Otherwise return an empty set.
 
     The order of the lost decisions then leaves no trace at any site, or in the coordinator's log.
     """
@@ -25,8 +25,7 @@ def list_unsigned_payers(model, name, draw):
     is_recovered = first.call.release_id in model.recovered_ids and not first.mechanism
     if not (has_no_decision and has_records and is_recovered):
         return set()
-    decided.sort(key=lambda item: item.decision_index)
-    return {item.call.analyst for item in (first, *decided[:1])}
+    return {first.call.analyst}
 
 
 def list_possible_payers(model, name, draw):

@@ -125,7 +125,7 @@ def test_repair_may_charge_the_analyst_of_an_unsigned_first_commit(missing_condi
     model.attempts[0].published_sites.add(SITE)
     model.sites[SITE].charging_attempts = dict.fromkeys(draws, model.attempts[0])
     model.check_charges(SITE, draws)
-    expected = {"ben"} if missing_condition else {"ben", "cho"}
+    expected = {"ben"} if missing_condition else {"cho"}
     assert list_possible_payers(model, SITE, *draws) == expected
 
 
