@@ -4,8 +4,9 @@
 
 **Cause.** The import wrote every exclusion as `x IS NOT NULL AND NOT has_code(x, set)`. In SQL, a null satisfies `NOT IN` of no rows.
 
-**Fix.** The exclusion of a set without an included item restricts nothing. A visit's type and a place of service keep the null test,
-since Circe joins their tables.
+**Fix.** The exclusion of a set without an included item restricts nothing. A visit's type keeps the null test, since Circe joins
+its table. For a place of service it is refused: an independent tester (a model) showed that Circe keeps a care site with a null and drops a
+missing one, which are both null here. The other 112 of 114 cases matched Circe's SQL.
 
 **Test.** `test_exclusion_of_an_empty_concept_set_keeps_events_with_a_null`.
 

@@ -7,7 +7,7 @@
 **Cause.** A repair finds a release's network snapshot by its id. It tried the current one and those that sites list, and sites of
 0.1.0 recorded none.
 
-**Fix.** It then tries those in the coordinator's archive. A network snapshot that only the lost history of 0.1.0 had is recorded
+**Fix.** For a commit without a decision, it then tries those in the coordinator's archive, at one hash each. A network snapshot that only the lost history of 0.1.0 had is recorded
 nowhere; its releases return when they are sent again.
 
 **Test.** `test_release_returns_if_only_the_archive_has_its_network_snapshot`.

@@ -28,3 +28,12 @@ and `test_saved_request_repeats_a_superseded_pin`.
 the site snapshots, so it cannot include a version. One body can have two releases on it, and the id can select only one. The
 remaining option is to refuse every old pin's new release after an extension, and to refuse decided attempts at a drop, which
 atomicity forbids. A strict expected failure shows it.
+
+## A restore loses an old pin
+
+A second independent tester (a model) restored a backup from before the pin's roster. Sites had seen only the pin's equivalent, so the repair did
+not record the pin. The original request got 404, and `earlier` fell back to the equivalent, which counted 200 for 100.
+
+`earlier` now omits a release that no pin selects (`test_release_whose_pin_was_lost_is_not_offered_as_earlier`). The 404 stays
+(`test_old_pin_survives_a_restore`). A repair could record an equivalent for each roster that the sites have pinned, but no decision names that
+id's schema version, and a wrong guess would make a pin count other codes. That was not tried.

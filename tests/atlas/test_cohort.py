@@ -285,3 +285,11 @@ def test_exclusion_of_an_empty_concept_set_keeps_events_with_a_null():
     definition = build_definition(build_drug(RouteConceptCS={"CodesetId": 2, "IsExclusion": True}))
     definition["ConceptSets"][2]["expression"]["items"] = []
     assert list_eras(definition) == list_eras(build_definition(DRUG))
+
+
+def test_exclusion_of_an_empty_set_of_places_of_service_is_refused():
+    selection = {"PlaceOfServiceCS": {"CodesetId": 2, "IsExclusion": True}}
+    definition = build_definition({"VisitOccurrence": selection})
+    definition["ConceptSets"][2]["expression"]["items"] = []
+    with pytest.raises(InvalidRequest, match="of an empty set"):
+        list_eras(definition)

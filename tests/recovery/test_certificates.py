@@ -41,7 +41,7 @@ def test_revoked_certificate_is_refused_by_both_groups(network, holder, observer
     network.stop_node(holder, observers[-1])
     run_command("certificates", "renew", group_directory)
     result = run_command("certificates", "revoke", group_directory, holder)
-    assert f"{holder} did not confirm" in result.stderr
+    assert f"{holder} did not confirm" in result.stderr and str(config.key_file) in result.stdout
     new_files = {path: path.read_bytes() for path in old_files}
     network.start_node(observers[-1])
     wait_until(lambda: has_logged(network, observers[-1], "updated a revocation list"))

@@ -98,8 +98,11 @@ class SelectionTest:
         # Circe's inner joins distinguish a missing visit or care site from a null in its row.
         is_joined = self.subject in ("e.visit_code", "e.place_of_service")
         if selection.codeset_id is not None:
-            if selection.is_exclusion and not is_joined and sets.is_empty(selection.codeset_id):
-                return None  # In SQL, a null satisfies NOT IN of no rows.
+            if selection.is_exclusion and sets.is_empty(selection.codeset_id):
+                if self.subject == "e.place_of_service":
+                    raise InvalidRequest("`IsExclusion` of an empty set is not supported here")
+                if not is_joined:
+                    return None  # In SQL, a null satisfies NOT IN of no rows.
             test = ConceptSetTest(self.subject).translate_value(selection.codeset_id, sets)
             return exclude_concepts(self.subject, test) if selection.is_exclusion else test
         if selection.is_exclusion and is_joined:

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
+from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
@@ -429,6 +430,36 @@ def test_later_pin_never_gets_the_schema_of_a_restored_network_snapshot(coordina
     assert (
         coordinator.submit(parse_request(coordinator, body)[0]).refusal.code == "snapshot_retired"
     )
+
+
+@pytest.fixture
+def body_with_lost_pin(coordinator):
+    """Its release is on an equivalent with a later schema, so no site has heard of the pin."""
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+        body = create_body(HISTOGRAM) | {"snapshot": coordinator.dataset.network_snapshot_id.hex()}
+        coordinator.change_roster(*SITE_NAMES)
+        test_restrictions.publish_values(coordinator, "abc", "site-c")
+        coordinator.change_roster(*SITE_NAMES[:2])
+        release_id = coordinator.apply_command(parse_request(coordinator, body)[0]).release_id
+    finish_repair(coordinator)
+    coordinator.change_roster(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    return body
+
+
+def test_release_whose_pin_was_lost_is_not_offered_as_earlier(coordinator, body_with_lost_pin):
+    archive = coordinator.machine.archive
+    request = SimpleNamespace(
+        dataset=DATASET, definitions=archive.get_catalogue_entry(0).definitions
+    )
+    assert find_earlier_release(coordinator.machine.state, archive, request) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites hear only of its equivalent")
+def test_old_pin_survives_a_restore(coordinator, body_with_lost_pin):
+    assert coordinator.machine.archive.find_network(bytes.fromhex(body_with_lost_pin["snapshot"]))
 
 
 def test_estimate_has_the_highest_cost_at_any_site(coordinator):

@@ -35,7 +35,7 @@ def renew_certificates(directory: GroupDirectory) -> None:
     """Issue new keys and certificates. The old ones stay valid until they expire."""
     leaves = credentials.renew_certificates(directory)
     print("Renewed these files; copy them to the machines that use them:")
-    print(*(f"  {leaf.certificate_file}\n  {leaf.key_file}" for leaf in leaves), sep="\n")
+    _print_files(leaves)
     print(f"Then: stickystats cluster restart {directory}")
 
 
@@ -45,7 +45,7 @@ def revoke_certificates(
     holder: Annotated[str, typer.Argument(help="A replica's name, or admin.")],
 ) -> None:
     """Revoke every certificate that the holder has had, and issue it a new one."""
-    path = credentials.renew_certificates(directory, holder)[0].certificate_file
+    leaves = credentials.renew_certificates(directory, holder)
     is_local = any(
         node.name == holder and get_node_pid(node.config_path)
         for node in list_local_nodes(directory)
@@ -56,9 +56,10 @@ def revoke_certificates(
             restart_replicas(directory, holder, allows_downtime=True)
     finally:
         print_revocation_failures(credentials.revoke_superseded(directory, holder))
-    print(f"Revoked the earlier certificates of {holder}; its new one is {path}.")
+    print(f"Revoked the earlier certificates of {holder}, and renewed these files:")
+    _print_files(leaves)
     if holder != "admin" and not is_local:
-        print(f"Copy the new certificate and key to the machine of {holder}, and start it again.")
+        print(f"Copy them to the machine of {holder}, and start it again.")
 
 
 @app.command("replace-authority")
@@ -89,6 +90,10 @@ def trust_coordinator(
     paths = authority.set_coordinator_authorities(site_directory, authorities)
     print("Replaced this; copy it to the machine of each replica:", *paths, sep="\n  ")
     print(f"Then: stickystats cluster restart {site_directory}")
+
+
+def _print_files(leaves: list[credentials.Leaf]) -> None:
+    print(*(f"  {leaf.certificate_file}\n  {leaf.key_file}" for leaf in leaves), sep="\n")
 
 
 def _print_authority_steps(directory: Path, path: Path) -> None:

@@ -101,7 +101,7 @@ def create_request_job(
     form_version, jobs = get_form_version(dataset.lineage), []
     # The release's own id is preferred, since a pin from before a drop admits no new release.
     pins = (network_id, find_release_pin(archive, entry.release_id or b"", network_id))
-    for pin in dict.fromkeys(pins):
+    for pin in dict.fromkeys(filter(None, pins)):
         pin_version = archive.get_network(pin).record.schema_version
         # Under a later version than the release's, a body can be another statistic.
         schemas = [dataset.schemas[version - 1] for version in versions if version >= pin_version]

@@ -37,6 +37,8 @@ class NetworkFinder:
             found = yield from self._search_networks(
                 lost.release_id, statistic_ids, name, snapshots
             )
+            if not found and any(not (it.decision or it.is_restored) for it in records.values()):
+                found = self._search_archive(lost.release_id, statistic_ids, name, snapshots)
             if found:
                 sites = (site for site, _ in found.snapshots.items() & snapshots.items())
                 lost.records = {site: records[site] for site in sorted(sites)}
@@ -61,9 +63,15 @@ class NetworkFinder:
                     if found := (yield from self._record_network(site, network_id, used)):
                         return found
                     break
-        for network_id in self._archived_ids:  # Sites of version 0.1.0 recorded none.
+        return None
+
+    def _search_archive(
+        self, release_id: bytes, statistic_ids: list[bytes], name: str, snapshots: dict[str, str]
+    ) -> FoundNetwork | None:
+        """For commits of version 0.1.0, whose sites recorded no network snapshot or decision."""
+        for network_id in self._archived_ids:
             if get_release_id(network_id, statistic_ids) == release_id:
-                network = archive.get_network(network_id)
+                network = self._run.machine.archive.get_network(network_id)
                 has_member = network.snapshots_by_site.items() & snapshots.items()
                 if network.record.dataset == name and has_member:
                     return FoundNetwork(network_id, network.snapshots_by_site)

@@ -91,7 +91,8 @@ def add_earlier_release(
 
 def _find_latest_release(archive: Archive, request_key: bytes) -> tuple[bytes, bytes] | None:
     latest = archive.get_latest_release(request_key)
-    return latest and (latest[0], find_release_pin(archive, *latest))
+    pin = latest and find_release_pin(archive, *latest)
+    return (latest[0], pin) if latest and pin else None
 
 
 def _get_request_key(dataset: str, definitions: tuple[bytes, ...]) -> bytes:

@@ -213,7 +213,7 @@ class Supersession:
                 archive.add_inherited_contexts(identifier, contexts)
             if request.form.inherited_schema_version < schema_version:
                 pin = find_release_pin(archive, old.release_id, old.network_snapshot_id)
-                archive.put_superseded_pin(request.release_id, pin)
+                archive.put_superseded_pin(request.release_id, pin or old.network_snapshot_id)
         return request
 
     def _keep_restrictions(self, old: Request, network_id: bytes) -> tuple[Restriction, ...]:

@@ -43,8 +43,8 @@ def get_request_version(archive: Archive, network_id: bytes, pinned_id: bytes | 
     return version
 
 
-def find_release_pin(archive: Archive, release_id: bytes, network_id: bytes) -> bytes:
-    """Return the pin that selects the schema version of a release on `network_id`, if any does."""
+def find_release_pin(archive: Archive, release_id: bytes, network_id: bytes) -> bytes | None:
+    """Return the pin with the schema version of a release on `network_id`, unless it was lost."""
     contexts = archive.list_inherited_contexts(release_id)
     if not contexts or contexts[0][0] >= archive.get_network(network_id).record.schema_version:
         return network_id
@@ -52,7 +52,7 @@ def find_release_pin(archive: Archive, release_id: bytes, network_id: bytes) -> 
     for pin in filter(None, pins):
         if archive.get_network(pin).record.schema_version == contexts[0][0]:
             return pin
-    return network_id
+    return None
 
 
 def find_active_equivalent(
