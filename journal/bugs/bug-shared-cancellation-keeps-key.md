@@ -17,3 +17,7 @@ harm, so that fix is reverted.
 
 **Tests.** `test_key_that_was_cancelled_and_sent_again_is_charged_once`, and the strict xfail
 `test_key_stays_free_if_the_release_continued_for_another_requester`
+
+**A denied commit.** A third tester (a model) found that the key also stays bound if another analyst's lost request was only partly committed. The
+cancelled key can have joined that request, with the same records at the sites. Freeing it would let a retry after a rotation charge the committing
+sites again, so it stays bound. A second cancellation frees it. The strict xfail is `test_key_stays_free_after_the_denied_commit_of_another_analyst`.

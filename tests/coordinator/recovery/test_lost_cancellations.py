@@ -240,6 +240,20 @@ def test_key_stays_free_if_the_release_continued_for_another_requester(
     assert submit_request("ben", SECOND).refusal.code == "idempotency_conflict"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site records idempotency keys")
+def test_key_stays_free_after_the_denied_commit_of_another_analyst(coordinator):
+    release_id = add_keyed_request(coordinator, is_aborted=False)
+    disks = coordinator.copy_disks()
+    cancel_release(coordinator, "ada", release_id)
+    finish_repair(coordinator)
+    with coordinator.withhold_calls(Commit, ABSENT_SITE):
+        request_as(coordinator, "ben", FIRST)
+    coordinator.boot_from_disks(disks, True, ABSENT_SITE, is_cold_start=False)
+    repair_and_drop_absent_site(coordinator)
+    finish_repair(coordinator)
+    assert submit_call(coordinator, SECOND).refusal is None
+
+
 def test_cancellation_of_an_aborted_request_survives_a_second_rollback(coordinator):
     release_id = add_pending_request(coordinator, "ada")
     coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)

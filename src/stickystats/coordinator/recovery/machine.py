@@ -174,6 +174,7 @@ class RecoveryMachine(CoordinatorMachine):
             self.registry.apply(commands.RecordLostRevocations(revocation_ids))
 
     def _retry_after_report(self) -> None:
+        self.admission.gate.review_lost_rosters()
         self.admission.retry_waiting()
         if any(dataset.proposed_roster_id for dataset in self.state.datasets.values()):
             self._refresh_datasets()

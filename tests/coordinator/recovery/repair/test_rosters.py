@@ -5,8 +5,10 @@ import pytest
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.state.archive import Redirect
 from stickystats.coordinator.state.commands import ProposeRoster
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import Commit
 from stickystats.protocol.repair_messages import RepairReport
+from stickystats.protocol.state_format import decode_state, encode_state
 from tests.coordinator.state.registry.test_schemas import create_schema, extend_schema
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
@@ -77,6 +79,90 @@ def test_lost_drop_closes_the_gate_although_the_previous_roster_is_pinned(
     assert coordinator.sites["site-c"].dataset.charged == (
         coordinator.sites["site-a"].dataset.charged if "site-c" in sites else 0
     )
+
+
+def get_admission_refusal(coordinator):
+    return coordinator.submit(create_admit_command(ADMINISTRATOR, [FIRST])).refusal
+
+
+def restore_without_added_site(coordinator, disks):
+    coordinator.boot_from_disks(disks, True, "site-c", is_cold_start=False)
+    finish_repair(coordinator, "site-c")
+
+
+def replace_site_with_open_request(coordinator):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(coordinator.machine, "get_oldest_roster_versions", dict)
+        coordinator.change_roster("site-a", "site-c")
+
+
+@pytest.mark.parametrize("is_proposed", [False, True])
+def test_lost_replacement_closes_the_gate_before_the_added_site_reports(coordinator, is_proposed):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    if is_proposed:
+        coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-c")))
+    disks = coordinator.copy_disks()
+    replace_site_with_open_request(coordinator)
+    restore_without_added_site(coordinator, disks)
+    assert "--withdraw" in get_admission_refusal(coordinator).detail
+    finish_repair(coordinator)
+    assert coordinator.machine.admission.gate.is_open(DATASET) == is_proposed
+    coordinator.change_roster("site-a", "site-c")
+    publish_documents(coordinator, [FIRST])
+    assert coordinator.sites["site-b"].dataset.charged == 0
+
+
+def test_lost_replacement_closes_the_gate_although_the_added_site_is_unknown(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    encoded, records = coordinator.copy_disks()
+    state = decode_state(encoded, CoordinatorState)
+    del state.sites["site-c"]  # As if it had joined after the backup.
+    replace_site_with_open_request(coordinator)
+    del coordinator.sites["site-c"]
+    restore_without_added_site(coordinator, (encode_state(state), records))
+    detail = get_admission_refusal(coordinator).detail
+    assert "network repair" in detail and "--withdraw" in detail
+    [notice] = request_repair(coordinator).notices
+    assert "--add site-c --drop site-b" in notice
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+    publish_documents(coordinator, [FIRST])
+
+
+def test_gate_opens_when_the_added_site_reports_without_an_approval(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-c")))
+    coordinator.approve_offers("site-a")
+    restore_without_added_site(coordinator, coordinator.copy_disks())
+    assert get_admission_refusal(coordinator).code == "unavailable"
+    finish_repair(coordinator)
+    publish_documents(coordinator, [FIRST])
+
+
+def restore_after_withdrawal(coordinator):
+    coordinator.change_roster(*SITE_NAMES[:2])
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES))
+    coordinator.approve_offers("site-a", "site-b")
+    [approval] = coordinator.list_approvals("site-c")
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+    coordinator.sites["site-c"].submit(approval.create_command(None))
+    coordinator.settle_messages()
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+
+
+def test_repair_names_the_withdrawal_that_opens_the_gate(coordinator):
+    restore_after_withdrawal(coordinator)
+    [notice] = request_repair(coordinator).notices
+    assert f"`network roster --dataset {DATASET} --withdraw`" in notice
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+    finish_repair(coordinator)
+    publish_documents(coordinator, [FIRST])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lost entries can have activated it")
+def test_roster_that_was_withdrawn_before_the_backup_leaves_the_gate_open(coordinator):
+    restore_after_withdrawal(coordinator)
+    assert get_admission_refusal(coordinator) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no epoch awaits the added site")

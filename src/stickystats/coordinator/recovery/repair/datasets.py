@@ -7,7 +7,7 @@ repair of an epoch.
 from stickystats.coordinator.recovery.repair.run import RepairError, RepairRun
 from stickystats.coordinator.recovery.repair.tasks import Task
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.admission.gate import describe_roster_remedy
+from stickystats.coordinator.state.admission.gate import describe_roster_remedy, describe_withdrawal
 from stickystats.coordinator.state.registry.schemas import get_schema_versions
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Name, SchemaPart
@@ -97,7 +97,10 @@ def _copy_approved_rosters(
             roster.version == active.version and not set(roster.members) <= set(active.members)
         )
         if is_later and roster_id != dataset.proposed_roster_id and machine.state.rollback_id:
+            remedy = describe_roster_remedy(roster, active)
+            if roster_id == dataset.lost_roster_id:
+                remedy += f"; {describe_withdrawal(name)}"
             run.add_notice(
                 f"roster version {roster.version} of {name!r} is approved, but not active now; "
-                + describe_roster_remedy(roster, active)
+                + remedy
             )

@@ -11,7 +11,7 @@ from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.model import CoordinatorState, Refused, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.sites import is_removed
-from stickystats.protocol.roster import Roster
+from stickystats.protocol.roster import Roster, get_roster_id
 
 REPAIR_ADVICE = "`stickystats network repair` lists what the operator must repeat"
 
@@ -89,34 +89,63 @@ class Gate:
             remedy = "`stickystats network roster` lists what the proposed roster waits for"
         elif latest is not None:
             active = self._archive.get_roster(dataset.roster_id)
-            remedy = describe_roster_remedy(latest, active)
-            if dataset.lost_roster_id:
-                remedy += (
-                    f", and otherwise runs `network roster --dataset {dataset_name} --withdraw`"
-                )
-            remedy += f"; {REPAIR_ADVICE}"
+            remedy = f"{describe_roster_remedy(latest, active)}; {REPAIR_ADVICE}"
+        if dataset.lost_roster_id:
+            remedy += f"; {describe_withdrawal(dataset_name)}"
         return f"the coordinator has lost a roster change of {dataset_name!r}; {remedy}"
 
     def record_lost_roster(self, dataset_name: str) -> None:
         """Call once every member has reported in an epoch.
 
         An open request keeps the previous roster pinned, so a lost activation can leave no trace.
-        A later roster that has every approval therefore counts as a lost change, until the operator
+        A later roster that can have been active counts as a lost change, until the operator
         repeats or withdraws it. If a member has unpinned the active one, its steward decides.
         """
         if self._find_later_ids(dataset_name) is not None:
             return
         dataset = self._state.datasets[dataset_name]
         active = self._archive.get_roster(dataset.roster_id)
-        approved = {
-            (roster.version, roster_id): roster
-            for roster_id in set().union(*self._list_pins(dataset_name))
-            if (roster := self._archive.find_roster(roster_id))
-            and roster.version > active.version
-            and not self._registry.get_unready_sites(dataset_name, roster_id)
-        }
+        approved = {}
+        for roster_id in sorted(set().union(*self._list_pins(dataset_name))):
+            if (roster := self._archive.find_roster(roster_id)) is None:
+                dataset.lost_roster_id = roster_id  # It lists a site that must join again.
+                return
+            if roster.version > active.version and self._may_have_been_active(roster, active):
+                approved[roster.version, roster_id] = roster
         if approved and approved[max(approved)].members != active.members:
             _, dataset.lost_roster_id = max(approved)
+
+    def review_lost_rosters(self) -> None:
+        """Call after a site's report, which can show that `lost_roster_id` was never active."""
+        for name, dataset in self._state.datasets.items():
+            roster = self._archive.find_roster(dataset.lost_roster_id or b"")
+            if roster and dataset.is_open and self._lacks_added_site(roster):
+                dataset.lost_roster_id = None
+                self.record_lost_roster(name)
+
+    def _may_have_been_active(self, roster: Roster, active: Roster) -> bool:
+        """No epoch awaits an added site, so a roster with a drop needs no report from one."""
+        unready_sites = self._registry.get_unready_sites(roster.dataset, get_roster_id(roster))
+        active_sites = set(active.site_names)
+        return not unready_sites or (
+            not active_sites.issubset(roster.site_names)
+            and active_sites.isdisjoint(unready_sites)
+            and not self._lacks_added_site(roster)
+        )
+
+    def _lacks_added_site(self, roster: Roster) -> bool:
+        """Return whether an added site reported in this epoch without `roster` or a snapshot."""
+        state, roster_id = self._state, get_roster_id(roster)
+        added_sites = set(roster.site_names).difference(self._list_members(roster.dataset))
+        views = (
+            self._registry.get_view(site, roster.dataset)
+            for site in added_sites
+            if state.is_site_recovered(site) and state.sites[site].member in roster.members
+        )
+        return any(
+            view is None or roster_id not in view.roster_ids or view.current_snapshot is None
+            for view in views
+        )
 
     def _list_pins(self, dataset_name: str) -> list[tuple[bytes, ...]]:
         """Return each member's pinned roster ids."""
@@ -155,6 +184,10 @@ def describe_reporting_sites(sites: list[str]) -> str | None:
         f"releases that the coordinator's rollback lost can need {describe_sites(sites)}; each "
         "must connect and serve, or be removed with `stickystats network remove`"
     )
+
+
+def describe_withdrawal(dataset_name: str) -> str:
+    return f"`network roster --dataset {dataset_name} --withdraw` keeps the active roster instead"
 
 
 def describe_roster_remedy(roster: Roster, active: Roster) -> str:
