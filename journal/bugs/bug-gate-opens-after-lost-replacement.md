@@ -24,7 +24,7 @@ closes it until the operator repeats or withdraws the change.
 A roster that was withdrawn before the backup, with every approval, closes the gate after each rollback. The tester proposed to log withdrawals and
 skip those rosters. But lost entries can have proposed it again: it gets the same id and needs no new approval, so it becomes active at once. While a
 request on the previous roster is open, the backup and the sites' pins are the same in both histories. Skipping it would release on the wrong
-roster. The same holds for a pending change whose added site is down.
+roster. The same holds for a pending change whose added site is down; the 503 and the status name that site.
 
 A new version for each proposal would separate the histories. It was not tried, because a repeated lost change must get the lost roster's id.
 

@@ -133,7 +133,8 @@ def test_gate_opens_when_the_added_site_reports_without_an_approval(coordinator)
     coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-c")))
     coordinator.approve_offers("site-a")
     restore_without_added_site(coordinator, coordinator.copy_disks())
-    assert get_admission_refusal(coordinator).code == "unavailable"
+    detail = get_admission_refusal(coordinator).detail
+    assert "site-c must connect" in detail and detail in list_status_problems(coordinator)
     finish_repair(coordinator)
     publish_documents(coordinator, [FIRST])
 

@@ -22,7 +22,7 @@ def list_repair_problems(machine: CoordinatorMachine, run: RepairRun | None) -> 
                 "or be dropped"
             )
         detail = gate.describe_lost_roster_change(name)
-        if detail and dataset.proposed_roster_id is None:
+        if detail and (dataset.proposed_roster_id is None or dataset.lost_roster_id):
             yield detail
     if detail := describe_reporting_sites(sorted(reporting_sites)):
         yield detail

@@ -87,6 +87,9 @@ class Gate:
         remedy = REPAIR_ADVICE
         if dataset.proposed_roster_id is not None:
             remedy = "`stickystats network roster` lists what the proposed roster waits for"
+            proposed_sites = self._archive.get_roster(dataset.proposed_roster_id).site_names
+            if sites := [site for site in proposed_sites if self._state.needs_repair(site)]:
+                remedy += f", and {describe_sites(sites)} must connect and serve"
         elif latest is not None:
             active = self._archive.get_roster(dataset.roster_id)
             remedy = f"{describe_roster_remedy(latest, active)}; {REPAIR_ADVICE}"
