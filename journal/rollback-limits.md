@@ -79,7 +79,7 @@ independent tester (a model) read the arguments.
 ## Arguments that a review refuted
 
 An independent tester (a model) showed that these are no necessity, although this file had claimed so. Each is an
-[open bug](../docs/known-issues.md#rollbacks), with an expected failure in the named file.
+[open bug](../README.md#known-issues), with an expected failure in the named file.
 
 | Bug | Why the argument fails | What a fix needs | Test |
 |---|---|---|---|
