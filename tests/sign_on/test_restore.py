@@ -8,10 +8,15 @@ from tests.support.network import run_command, wait_until
 from tests.support.recovery import restore_coordinator_on_exit
 
 
-def test_restore_ends_sessions_and_keeps_revocations_and_charges(create_network, tmp_path):
+@pytest.fixture
+def network(create_network):
     require_provider()
     network = create_network(site_count=1, replica_count=1, coordinator_count=1)
     network.publish_all()
+    return network
+
+
+def test_restore_ends_sessions_and_keeps_revocations_and_charges(network, tmp_path):
     client = network.create_client()
     with start_provider(tmp_path, network) as provider:
         provider.enable_sign_on()
@@ -35,10 +40,7 @@ def test_restore_ends_sessions_and_keeps_revocations_and_charges(create_network,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites record only account names")
-def test_renamed_user_stays_revoked_if_a_restore_loses_the_account(create_network, tmp_path):
-    require_provider()
-    network = create_network(site_count=1, replica_count=1, coordinator_count=1)
-    network.publish_all()
+def test_renamed_user_stays_revoked_if_a_restore_loses_the_account(network, tmp_path):
     client = network.create_client()
     with start_provider(tmp_path, network) as provider:
         provider.enable_sign_on()
