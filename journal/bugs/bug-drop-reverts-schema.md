@@ -35,12 +35,11 @@ fails too: the console estimates without a pin and submits with one, and `pin_sn
 equal a pin from before the extension byte for byte. So the later version needs another id, and an id hashes only the
 roster, the lineage and the snapshots.
 
-**Fix.** The coordinator proposes the active roster under a later version (`registry/roster_renewal.py`), and refuses new
+**Attempt** (eed2aa25 and a584171c, since removed). In a *renewal*, the coordinator proposes the active roster under a later version, and refuses new
 releases on the outdated id with 503 meanwhile. The code for returning rosters then keeps old pins, idempotency keys and
 pooled releases. It proposes nothing at a closed gate, where that would count as the repeat of a lost roster change.
 
-**Test.** `test_repeats_across_schemas.py` and `test_vocabulary_versions.py`. The new property fails for 6 of its 12 seeds without the
-fix, and passed 200 with it. 1,137 simulator seeds with extensions, drops and rollbacks never reached a renewal.
+A seeded property failed for 6 of its 12 seeds without the renewal, and passed 200 with it. 1,137 simulator seeds with extensions, drops and rollbacks never reached a renewal.
 
 **Cost.** One roster version and one audit event per site. On real processes, a client that sent a request every 10 ms saw
 no 503 (one run). While a member is down, new releases get 503 instead of 202. A vocabulary that is approved after a drop
@@ -57,24 +56,27 @@ now applies without a rotation.
 | A restore that lost a renewal closed the gate, after a steward had set K to 0. | The sites had unpinned the restored roster. | If every member has pinned the renewal and no other later roster, the coordinator repeats it. |
 | Backups and the status omitted a lost vocabulary that a pin needed. | A network snapshot can have a version that no unretired snapshot has. | Every version from the lowest snapshot's to the highest that has been current is in use. |
 
-**Test.** The same two files.
+The last fix stays, with its test in `test_vocabulary_versions.py`.
 
 **Cost.** A lost vocabulary that was ever published fails backups until it is uploaded again.
 
-No request triggers a renewal, and a return triggers at most one. An old pin does record its equivalent under the active
-roster with the old version, so the next return to those snapshots needs a renewal again. Recording it with the later
-version was rejected: the `snapshot` in that release's document would then select another statistic.
+## Why the renewal was removed
 
-A restore that loses several renewals, and leaves a current network snapshot with the later schema, still needs the
-approval of a steward who has set K to 0. It looks like a lost drop and return.
+A second independent tester (a model) found three more regressions, each with a coordinator's restore.
+
+| Trigger | Effect |
+|---|---|
+| The backup has a pending renewal, which the operator then replaced with another change. | The renewal became active and opened the gate. New releases used a dropped site, or lacked an added one. |
+| The restore loses a renewal, and the sites pin the earlier roster again. | A pooled statistic was charged again: 350 for 250. |
+| One request had pinned an undone publication. | The repair caused a renewal, and a saved request counted 200 for 100 and was charged. |
+
+Each needed another special case in the gate. And the renewal helped only if every member had a standing approval: waiting for manual
+ones would let one steward's `--make-current` stop new releases for days. So it is removed.
 
 ## What stays open
 
-A renewal needs every member's standing approval, and no other proposed roster. A strict expected failure shows the bug
-without the former. Waiting for manual approvals would let one steward's `--make-current` stop a dataset's new releases for
-days. Pinning a roster without any approval would change what a site trusts the coordinator with.
-
-Until the renewal is active, a body that was saved on the outdated id gets that release, at no cost.
+An earlier network snapshot that becomes current again keeps its schema version. Two strict expected failures in
+`test_repeats_across_schemas.py` show that, for `--make-current` and for a restore.
 
 By reading, a repair leaves a lower version on a network snapshot on which sites prepared a release, but committed none.
 

@@ -7,7 +7,10 @@
 **Cause.** A repair finds a release's network snapshot by its id. It tried the current one and those that sites list, and sites of
 0.1.0 recorded none.
 
-**Fix.** For a commit without a decision, it then tries those in the coordinator's archive, at one hash each. A network snapshot that only the lost history of 0.1.0 had is recorded
+**Fix.** It then tries those in the coordinator's archive that have one reporting site's snapshot. A network snapshot that only the lost history of 0.1.0 had is recorded
 nowhere; its releases return when they are sent again.
+
+**Wrong guess.** That only unsigned commits need it, which would have bounded the cost. A second tester then lost a release whose sites had all been
+restored, since `site restore` records no network snapshot either. The archive is now read once per site snapshot instead.
 
 **Test.** `test_release_returns_if_only_the_archive_has_its_network_snapshot`.

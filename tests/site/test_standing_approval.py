@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.messages import Acknowledgement, DatasetOffer
-from stickystats.protocol.policy import MAX_PINNED_ROSTERS
 from stickystats.protocol.roster import get_roster_id
 from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import PinRoster, UpdatePolicy
 from stickystats.site.state.policy import UNPINNED_ROSTER_REFUSAL
 from stickystats.site.state.steward.offers import list_approvals
+from stickystats.site.state.steward.standing_approval import MAX_PINNED_ROSTERS
 from tests.coordinator.recovery.test_nonmember_check import OVERRIDE, apply_entry
 from tests.simulation.attacks import decrypt_reply, open_partial_batch
 from tests.simulation.direct import ROSTER, HonestSite, create_prepare

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from decimal import Decimal
 from typing import Protocol
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from stickystats.privacy.amounts import Unit, format_amount, parse_amount
 from stickystats.protocol.analyst_names import get_name_key, get_name_keys
@@ -13,8 +13,6 @@ from stickystats.protocol.roster import Roster
 
 BLOCKED_DETAIL = "the steward has blocked analyst"
 PURPOSE_DETAIL = "the steward requires a purpose; add one to the request"
-# It bounds the state that a cheating coordinator can add. Further rosters need the steward.
-MAX_PINNED_ROSTERS = 64
 
 
 class ColumnReader(Protocol):
@@ -37,19 +35,6 @@ def get_policy_fields(policy: Policy) -> dict[str, object]:
 def list_policy_roster_ids(policy: Policy) -> list[bytes]:
     """Return the rosters that a restore of `policy` needs."""
     return list(filter(None, (policy.pooled_roster_id, policy.approved_roster_id)))
-
-
-def is_roster_covered(policy: Policy, approved: Roster, roster: Roster, pinned_count: int) -> bool:
-    """Return whether a standing approval covers `roster`. `approved` has `approved_roster_id`."""
-    members = set(roster.members)
-    remaining = tuple(member for member in approved.members if member in members)
-    return (
-        policy.max_dropped_sites > 0
-        and pinned_count < MAX_PINNED_ROSTERS
-        and roster == replace(approved, version=roster.version, members=remaining)
-        and roster.version >= approved.version
-        and len(approved.members) - len(remaining) <= policy.max_dropped_sites
-    )
 
 
 def _is_blocked(analyst: str, blocked_names: tuple[str, ...], rules_version: int) -> bool:

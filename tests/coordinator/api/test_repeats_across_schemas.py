@@ -8,7 +8,6 @@ import pytest
 
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
-from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
 from stickystats.query.canonical.form_version import create_lineage
@@ -115,20 +114,7 @@ def set_standing_approvals(coordinator, sites):
     coordinator.settle_messages()
 
 
-def test_repair_keeps_the_schema_after_a_lost_manual_return_and_drop(coordinator):
-    coordinator.change_roster(*SITE_NAMES[:2])
-    with coordinator.roll_back_on_exit():
-        coordinator.change_roster(*SITE_NAMES)
-        test_restrictions.publish_values(coordinator, "abc", "site-c")
-        first = request_values(coordinator, HISTOGRAM)
-        coordinator.change_roster(*SITE_NAMES[:2])
-        assert_free_repeat(coordinator, HISTOGRAM, first)
-    finish_repair(coordinator)
-    assert_free_repeat(coordinator, HISTOGRAM, first)
-    new_values = request_values(coordinator, HISTOGRAM | {"where": "age > 1"})
-    assert set(map(len, new_values.values())) == {3}
-
-
+@pytest.mark.xfail(strict=True, reason="the backup's network snapshot keeps its schema version")
 def test_repair_keeps_the_schema_after_a_lost_return_and_drop(coordinator):
     set_standing_approvals(coordinator, SITE_NAMES)
     activate_roster(coordinator, 2)
@@ -151,97 +137,12 @@ def test_return_to_an_older_snapshot_keeps_the_schema_after_another_rotation(coo
     assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
 
 
-@pytest.mark.parametrize(
-    "approving_sites",
-    [
-        pytest.param(SITE_NAMES, id="standing_approvals"),
-        pytest.param(
-            SITE_NAMES[1:],
-            marks=pytest.mark.xfail(strict=True, reason="another id needs an approved roster"),
-            id="manual_approval",
-        ),
-    ],
-)
-def test_return_to_an_older_network_snapshot_keeps_the_schema(coordinator, approving_sites):
-    set_standing_approvals(coordinator, approving_sites)
+@pytest.mark.xfail(strict=True, reason="a network snapshot id keeps its first schema version")
+def test_return_to_an_older_network_snapshot_keeps_the_schema(coordinator):
     test_restrictions.publish_values(coordinator, "abc", "site-c")
     first = request_values(coordinator, HISTOGRAM)
     make_current(coordinator, "site-c", "ab")
     assert request_values(coordinator, HISTOGRAM)["site-b", "ab"] == first["site-b", "ab"]
-
-
-def test_return_without_every_standing_approval_proposes_and_blocks_nothing(coordinator):
-    set_standing_approvals(coordinator, SITE_NAMES[1:])
-    test_restrictions.publish_values(coordinator, "abc", "site-c")
-    make_current(coordinator, "site-c", "ab")
-    assert coordinator.dataset.proposed_roster_id is None
-    assert len(request_values(coordinator, HISTOGRAM)) == len(SITE_NAMES)
-
-
-def test_pins_keep_their_releases_after_a_renewal(coordinator):
-    set_standing_approvals(coordinator, SITE_NAMES)
-
-    def request_pinned(network_id):
-        body = create_body(HISTOGRAM) | {"snapshot": network_id.hex()}
-        return coordinator.apply_command(parse_request(coordinator, body)[0]).release_id
-
-    earlier_id = coordinator.dataset.network_snapshot_id
-    release_ids = {earlier_id: request_pinned(earlier_id)}
-    test_restrictions.publish_values(coordinator, "abc", "site-c")
-    later_id = coordinator.dataset.network_snapshot_id
-    release_ids[later_id] = request_pinned(later_id)
-    accounts = coordinator.get_site_accounts()
-    make_current(coordinator, "site-c", "ab")
-    assert coordinator.dataset.network_snapshot_id not in release_ids
-    assert {item: request_pinned(item) for item in release_ids} == release_ids
-    assert coordinator.get_site_accounts() == accounts
-
-
-@pytest.mark.parametrize("has_later_snapshot", [False, True])
-def test_lost_renewal_is_repeated_without_a_standing_approval(coordinator, has_later_snapshot):
-    set_standing_approvals(coordinator, SITE_NAMES)
-    test_restrictions.publish_values(coordinator, "abc", "site-c")
-    with coordinator.roll_back_on_exit():
-        request_values(coordinator, HISTOGRAM)
-        make_current(coordinator, "site-c", "ab")
-        if has_later_snapshot:
-            coordinator.publish_snapshot("site-a", "newer")
-        first, renewal_id = request_values(coordinator, HISTOGRAM), coordinator.dataset.roster_id
-        coordinator.sites["site-a"].submit(UpdatePolicy(DATASET, max_dropped_sites=0))
-        coordinator.settle_messages()
-        for site in coordinator.sites.values():
-            assert list(site.dataset.roster_versions) == [renewal_id]
-    finish_repair(coordinator)
-    assert coordinator.dataset.roster_id == renewal_id
-    assert_free_repeat(coordinator, HISTOGRAM, first)
-    assert len(request_values(coordinator, HISTOGRAM | {"where": "age > 1"})) == len(SITE_NAMES)
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_only_a_return_triggers_a_renewal_and_at_most_one(coordinator, seed):
-    generator, pins = random.Random(seed), [coordinator.dataset.network_snapshot_id]
-    set_standing_approvals(coordinator, SITE_NAMES)
-    coordinator.publish_snapshot("site-c", "second")
-    pins.append(coordinator.dataset.network_snapshot_id)
-    test_restrictions.publish_values(coordinator, "abc", "site-c")
-
-    def get_roster_version():
-        assert coordinator.dataset.proposed_roster_id is None
-        return coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).version
-
-    first_version = get_roster_version()
-    for step in range(8):
-        version = get_roster_version()
-        pins.append(coordinator.dataset.network_snapshot_id)
-        body = create_body(HISTOGRAM | {"where": f"age > {step}"})
-        for pin in generator.sample(pins, len(pins)):
-            for _ in range(2):  # The first use of an old pin only records its equivalent.
-                coordinator.submit(parse_request(coordinator, body | {"snapshot": pin.hex()})[0])
-                coordinator.settle_messages()
-            assert get_roster_version() == version
-        make_current(coordinator, "site-c", generator.choice(["ab", "second", "abc"]))
-        assert get_roster_version() <= version + 1
-    assert get_roster_version() > first_version
 
 
 def make_current(coordinator, site, snapshot):
@@ -319,54 +220,6 @@ def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_histogram_loses_no_cell_under_standing_approvals(coordinator, seed):
-    """Sites rotate, return to earlier snapshots, leave and return; a rollback loses some of it."""
-    generator, values, draws = random.Random(seed), ["a", "b"], {}
-    snapshots = {site: ["ab"] for site in SITE_NAMES}
-    set_standing_approvals(coordinator, SITE_NAMES)
-
-    def run_step():
-        site, choice = generator.choice(get_members()), generator.random()
-        if choice < 0.3:
-            change_roster(5 - len(get_members()))
-        elif choice < 0.7:
-            make_current(coordinator, site, generator.choice(snapshots[site]))
-        else:
-            values.append(f"v{len(values)}")
-            extend_schema(coordinator, create_schema(values))
-            coordinator.approve_offers(*get_members())
-            snapshots[site].append(values[-1])
-            coordinator.publish_snapshot(site, values[-1])
-        check_histogram()
-
-    def change_roster(site_count):
-        coordinator.apply_command(ProposeRoster(DATASET, tuple(SITE_NAMES[:site_count])))
-        is_open = coordinator.machine.admission.gate.is_open(DATASET)
-        if coordinator.dataset.proposed_roster_id or not is_open:  # No standing approval covers it.
-            coordinator.approve_offers()
-
-    def get_members():
-        return coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).site_names
-
-    def check_histogram():
-        for key, cells in request_values(coordinator, HISTOGRAM).items():
-            assert len(cells) == len(values)
-            assert draws.setdefault((key, len(cells)), cells) == cells
-
-    for _ in range(4):
-        run_step()
-        with coordinator.roll_back_on_exit():
-            for _ in range(3):
-                run_step()
-            site_count = len(get_members())
-        finish_repair(coordinator)
-        change_roster(site_count)
-        finish_repair(coordinator)
-        check_histogram()
-    assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
-
-
-@pytest.mark.parametrize("seed", range(12))
 def test_each_returned_pin_selects_the_release(coordinator, seed):
     """Pins come from the dataset, an estimate, its `earlier` and a saved request."""
     generator, values, cell_counts = random.Random(seed), ["a", "b"], {}
@@ -416,12 +269,8 @@ def test_later_pin_never_gets_the_schema_of_a_restored_network_snapshot(coordina
         coordinator.change_roster(*SITE_NAMES[:2])
         request_values(coordinator, HISTOGRAM)
         pin = {"snapshot": coordinator.dataset.network_snapshot_id.hex()}
-        # With a further pinned roster, the coordinator cannot infer which one was active.
-        coordinator.apply_command(ProposeRoster(DATASET, tuple(SITE_NAMES)))
-        coordinator.approve_offers("site-a")
     finish_repair(coordinator)
-    coordinator.apply_command(ProposeRoster(DATASET, ("site-a", "site-c")))  # It defers a renewal.
-    coordinator.approve_offers(*SITE_NAMES[:2])
+    coordinator.approve_offers()
     finish_repair(coordinator)
     assert coordinator.dataset.network_snapshot_id == restored_id
     command, _ = parse_request(coordinator, create_body(HISTOGRAM) | pin)

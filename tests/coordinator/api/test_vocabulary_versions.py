@@ -8,9 +8,8 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.commands import ExtendSchema
 from stickystats.coordinator.state.registry.schemas import list_used_schemas
-from stickystats.protocol.policy import MAX_PINNED_ROSTERS
 from stickystats.query.schema.model import decode_schema, encode_schema
-from tests.coordinator.api.test_request_forms import EVENT_TABLE, request_estimate
+from tests.coordinator.api.test_request_forms import EVENT_TABLE
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog, create_schema, parse_request
 from tests.support.events.fixtures import VOCABULARY, MemoryVocabulary
@@ -145,88 +144,6 @@ def test_drop_keeps_only_a_vocabulary_that_every_member_has_approved(log, approv
     change_roster(log, REMAINING_SITES)
     expected_version = 3 if approval_count == len(SITES) else 2
     assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == expected_version
-
-
-def set_standing_approvals(log):
-    for site in SITES:
-        log.update_policy(site, max_dropped_sites=1, approved_roster_id=log.dataset.roster_id)
-
-
-def request_under_version_3(log):
-    publish_version(log, 3, [DROPPED_SITE])
-    log.publish_release(admit_request(log, TOTAL_COUNT | {"where": "age > 1"})[1])
-
-
-def return_to_version_2(log):
-    """No site has pinned the renewal yet."""
-    set_standing_approvals(log)
-    request_under_version_3(log)
-    log.update_view(DROPPED_SITE, current_snapshot="s2")
-
-
-def pin_renewal(log):
-    roster_ids = (log.dataset.roster_id, log.dataset.proposed_roster_id)
-    for site in SITES:
-        log.update_view(site, roster_ids=roster_ids)
-
-
-def test_new_release_waits_for_the_renewal(log):
-    pin = log.dataset.network_snapshot_id.hex()
-    return_to_version_2(log)
-    command, _ = parse_request(log, body := {"dataset": DATASET, "statistics": [TOTAL_COUNT]})
-    assert log.submit_command(command).refusal.code == "unavailable" and not log.requests
-    assert "earlier schema" in str(request_estimate(log, body)["refusals"])
-    pin_renewal(log)
-    assert admit_request(log, DESCENDANT_COUNT)[0].schema_version == 3
-    assert admit_request(log, DESCENDANT_COUNT, snapshot=pin)[0].schema_version == 2
-
-
-def test_pooled_release_and_idempotency_key_survive_a_renewal(log):
-    log.publish_release(pooled_id := admit_request(log, TOTAL_COUNT, output="pooled")[1])
-    keyed_id = admit_request(log, DESCENDANT_COUNT, key="key")[1]
-    return_to_version_2(log)
-    pin_renewal(log)
-    assert log.dataset.proposed_roster_id is None
-    assert admit_request(log, TOTAL_COUNT, output="pooled")[1] == pooled_id
-    assert admit_request(log, DESCENDANT_COUNT, key="key")[1] == keyed_id
-
-
-def test_withdrawn_standing_approval_ends_the_wait_for_a_renewal(log):
-    return_to_version_2(log)
-    log.update_policy(SITES[0], max_dropped_sites=0)
-    assert admit_request(log, TOTAL_COUNT)[1] in log.requests
-
-
-@pytest.mark.parametrize("cause", ["other_members", "later_version", "pin_limit"])
-def test_uncovered_renewal_is_not_proposed(log, cause):
-    """The steward has approved a roster that the operator has withdrawn, or pinned too many."""
-    set_standing_approvals(log)
-    archive = log.machine.archive
-    active = archive.get_roster(log.dataset.roster_id)
-    if cause == "pin_limit":
-        roster_ids = [bytes([index]) * 32 for index in range(MAX_PINNED_ROSTERS - 1)]
-        log.update_view(SITES[0], roster_ids=(log.dataset.roster_id, *roster_ids))
-    else:
-        changes = {"members": active.members[:-1]} if cause == "other_members" else {"version": 9}
-        approved_id = archive.put_roster(replace(active, **changes))
-        log.update_policy(SITES[0], approved_roster_id=approved_id)
-    request_under_version_3(log)
-    log.update_view(DROPPED_SITE, current_snapshot="s2")
-    assert log.dataset.proposed_roster_id is None
-    assert admit_request(log, TOTAL_COUNT)[1] in log.requests
-
-
-def test_publication_that_no_request_has_used_is_undone(log):
-    """A later request that pins the undone publication triggers no renewal either."""
-    set_standing_approvals(log)
-    log.publish_release(first_id := admit_request(log, DESCENDANT_COUNT)[1])
-    publish_version(log, 3, [DROPPED_SITE])
-    pin = log.dataset.network_snapshot_id.hex()
-    log.update_view(DROPPED_SITE, current_snapshot="s2")
-    assert admit_request(log, DESCENDANT_COUNT)[1] == first_id
-    log.publish_release(admit_request(log, DESCENDANT_COUNT, snapshot=pin)[1])
-    assert log.dataset.proposed_roster_id is None
-    assert admit_request(log, DESCENDANT_COUNT)[1] == first_id
 
 
 def test_schema_is_in_use_if_a_site_can_publish_or_a_request_can_pin_under_it(log):

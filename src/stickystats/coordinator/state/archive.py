@@ -225,8 +225,14 @@ class Archive:
         roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
         return list(filter(None, map(self.find_roster, sorted(roster_ids))))
 
-    def list_network_ids(self) -> list[bytes]:
-        return [key.removeprefix(_NETWORK) for key, _ in self._records.scan(_NETWORK)]
+    def list_network_ids(self, dataset: str, site: str, snapshot: str) -> list[bytes]:
+        """Return the network snapshots in which `site` has `snapshot`. It reads all of them."""
+        return [
+            key.removeprefix(_NETWORK)
+            for key, value in self._records.scan(_NETWORK)
+            if (record := _decode_network(value)).dataset == dataset
+            and (site, snapshot) in zip(record.sites, record.snapshots, strict=True)
+        ]
 
     def _read_equal_roster_ids(self, roster_id: bytes) -> tuple[bytes, ...]:
         members_id = self._records.get(_EQUAL_ROSTERS + roster_id)

@@ -42,7 +42,6 @@ from stickystats.coordinator.state.model import (
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.library import Library
 from stickystats.coordinator.state.registry.revocations import assign_role_secrets
-from stickystats.coordinator.state.registry.roster_renewal import has_lost_renewal, needs_renewal
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 
@@ -120,24 +119,6 @@ class CoordinatorMachine:
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()
             self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
-            self._renew_rosters()
-
-    def _renew_rosters(self) -> None:
-        for name, dataset in self.state.datasets.items():
-            if dataset.proposed_roster_id is None and self._is_renewal_due(name):
-                self.registry.propose_renewal(name)
-                self._refresh_datasets()
-
-    def _is_renewal_due(self, name: str) -> bool:
-        """At a closed gate, a renewal counts as the repeat of the lost roster change."""
-        gate = self.admission.gate
-        if gate.is_open(name):
-            return needs_renewal(self.registry, self.archive, name)
-        return (
-            not gate.awaits_sites(name)
-            and self.state.datasets[name].lost_roster_id is None
-            and has_lost_renewal(self.registry, self.archive, name)
-        )
 
     def _create_admission(self) -> None:
         admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission

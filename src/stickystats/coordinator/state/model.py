@@ -167,8 +167,6 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     missing_sites: Since8[tuple[str, ...]] = ()
     revocation_sweeps: Since8[dict[str, Sweep]] = {}  # By analyst; see `admission.cancellation`.
     min_schema_version: Since8[int] = 1  # Of a new current network snapshot. It never decreases.
-    # The highest of a request on the then current network snapshot; see `roster_renewal`.
-    requested_schema_version: Since8[int] = 1
     lost_roster_id: Since8[bytes | None] = None  # See `Gate.record_lost_roster`.
 
     @property

@@ -3,14 +3,12 @@
 import json
 
 import pytest
-from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.repair.networks import NetworkFinder
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.messages import Abort, Commit
-from stickystats.site.commit.repair_queries import HistoryReader
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.recovery.repair.test_margins import (
     BODY,
@@ -141,13 +139,7 @@ def test_pooled_pin_of_a_lost_roster_is_answered(pooled_outcome):
 
 
 def test_release_returns_if_only_the_archive_has_its_network_snapshot(coordinator, monkeypatch):
-    """As sites of version 0.1.0, these list no network snapshot and no decision."""
-    read_records = HistoryReader._read_commits
-
-    def read_unsigned_records(*arguments):
-        return [replace(record, decision=None) for record in read_records(*arguments)]
-
-    monkeypatch.setattr(HistoryReader, "_read_commits", read_unsigned_records)
+    """As restored sites and those of version 0.1.0, these list no network snapshot."""
     monkeypatch.setattr(NetworkFinder, "list_networks", lambda *_: iter(()))
     with coordinator.roll_back_on_exit():
         release_id = request_release(coordinator)

@@ -46,7 +46,6 @@ from stickystats.coordinator.state.registry.returning_rosters import (
     find_active_equivalent,
     list_equivalent_networks,
 )
-from stickystats.coordinator.state.registry.roster_renewal import check_renewal
 from stickystats.coordinator.state.registry.schemas import (
     find_schema_content,
     find_snapshot_version,
@@ -162,9 +161,6 @@ def _find_admission_refusals(
     if request.release_id not in machine.state.requests:  # A waiting one keeps its roster.
         network_id = request.network_snapshot_id
         checks.insert(1, partial(machine.registry.check_roster_is_active, network_id))
-        checks.append(
-            partial(check_renewal, machine.registry, machine.archive, request.dataset, network_id)
-        )
     return _collect_refusals(checks)
 
 

@@ -226,7 +226,6 @@ def _recover_schema_version(machine: CoordinatorMachine, release: CopiedRelease)
             version := find_schema_version(dataset, digest, recorded_version)
         ):
             dataset.min_schema_version = max(dataset.min_schema_version, version)
-            dataset.requested_schema_version = max(dataset.requested_schema_version, version)
             if network is None or version == recorded_version:
                 continue
             if dataset.is_open and network.record.roster_id == dataset.roster_id:

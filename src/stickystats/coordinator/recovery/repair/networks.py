@@ -1,7 +1,7 @@
 """Finds the network snapshot that a release id hashes, among the sites' and the archive's."""
 
 from collections import defaultdict
-from functools import cached_property
+from functools import cache
 from typing import NamedTuple
 
 from stickystats.coordinator.recovery.repair.commits import LostRelease
@@ -26,6 +26,7 @@ class NetworkFinder:
     def __init__(self, run: RepairRun) -> None:
         self._run = run
         self._listed_sites: set[str] = set()
+        self._list_archived_ids = cache(run.machine.archive.list_network_ids)
         # By site, dataset and that site's snapshot; then by id, with the latest match last.
         self._networks: dict[tuple[str, str, str], dict[bytes, UsedNetwork]] = defaultdict(dict)
 
@@ -37,8 +38,6 @@ class NetworkFinder:
             found = yield from self._search_networks(
                 lost.release_id, statistic_ids, name, snapshots
             )
-            if not found and any(not (it.decision or it.is_restored) for it in records.values()):
-                found = self._search_archive(lost.release_id, statistic_ids, name, snapshots)
             if found:
                 sites = (site for site, _ in found.snapshots.items() & snapshots.items())
                 lost.records = {site: records[site] for site in sorted(sites)}
@@ -63,23 +62,11 @@ class NetworkFinder:
                     if found := (yield from self._record_network(site, network_id, used)):
                         return found
                     break
-        return None
-
-    def _search_archive(
-        self, release_id: bytes, statistic_ids: list[bytes], name: str, snapshots: dict[str, str]
-    ) -> FoundNetwork | None:
-        """For commits of version 0.1.0, whose sites recorded no network snapshot or decision."""
-        for network_id in self._archived_ids:
+        # A site records none for a restored commit, and version 0.1.0 recorded none at all.
+        for network_id in self._list_archived_ids(name, *min(snapshots.items())):
             if get_release_id(network_id, statistic_ids) == release_id:
-                network = self._run.machine.archive.get_network(network_id)
-                has_member = network.snapshots_by_site.items() & snapshots.items()
-                if network.record.dataset == name and has_member:
-                    return FoundNetwork(network_id, network.snapshots_by_site)
+                return FoundNetwork(network_id, archive.get_network(network_id).snapshots_by_site)
         return None
-
-    @cached_property
-    def _archived_ids(self) -> list[bytes]:
-        return self._run.machine.archive.list_network_ids()
 
     def list_networks(self, site: str) -> Task[None]:
         """Also record them, since a request can pin one that has no committed release."""

@@ -36,7 +36,6 @@ from stickystats.coordinator.state.model import (
 from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
-from stickystats.coordinator.state.registry.roster_renewal import check_renewal, record_request
 from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
 from stickystats.coordinator.state.request_parts import QuotaReservation, RequestForm
 from stickystats.coordinator.state.transitions import Event, must_wait
@@ -249,7 +248,6 @@ class Admission:
             self._archive.put_network(*equivalent)
             raise Refused(STALE_SCHEMA, "the snapshot has moved to the returning roster")
         self._registry.check_roster_is_active(network_id)
-        check_renewal(self._registry, self._archive, request.dataset, network_id)
         if self.checks.has_other_forms(command) and dataset.supersession_sweep:
             # It may repeat a request that the sweep has yet to move here, in its earlier form.
             raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
@@ -263,7 +261,6 @@ class Admission:
             contexts = [(command.schema_version, site_count)]
             for identifier in (network_id, request.release_id):
                 self._archive.add_inherited_contexts(identifier, contexts)
-        record_request(self._state, self._archive, network_id, command.schema_version)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
 

@@ -74,10 +74,6 @@ def upgrade_to_rules_3(state: CoordinatorState, archive: Archive, admission: Adm
     for roster in sorted(archive.list_used_rosters(), key=lambda roster: roster.version):
         archive.add_roster_size(roster)
         index_rosters(archive, get_roster_id(roster))
-    for dataset in state.datasets.values():
-        if dataset.network_snapshot_id:  # Earlier rules did not record whether a request used it.
-            record = archive.get_network(dataset.network_snapshot_id).record
-            dataset.requested_schema_version = record.schema_version
     for request in list(admission.queue.decided.values()):
         if _is_decided_without_votes(state, request):
             admission.ledger.payers.remove_request(request)

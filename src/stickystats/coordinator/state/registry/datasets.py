@@ -3,8 +3,6 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
-from msgspec.structs import replace
-
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.model import Account, CoordinatorState, Dataset, Refused
@@ -481,7 +479,7 @@ class Registry:
             else self._create_roster(
                 command.dataset,
                 dataset.lineage,
-                self._select_version(active, command.sites),
+                self._select_version(active, command),
                 command.sites,
             )
         )
@@ -489,18 +487,7 @@ class Registry:
             dataset.lost_roster_id = None
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
-    def create_renewal(self, name: str) -> Roster:
-        """Return the active roster's members under a later version; see `roster_renewal`."""
-        active = self._archive.get_roster(self._state.datasets[name].roster_id)
-        return replace(active, version=self._select_version(active, active.site_names))
-
-    def propose_renewal(self, name: str) -> None:
-        dataset = self._state.datasets[name]
-        dataset.proposed_roster_id = self._archive.put_roster(self.create_renewal(name))
-        dataset.transitional_roster_ids = {}
-        self._state.offer_version += 1
-
-    def _select_version(self, active: Roster, sites: Sequence[str]) -> int:
+    def _select_version(self, active: Roster, command: commands.ProposeRoster) -> int:
         """A repeat of the last of several changes that a rollback lost gets that roster's id."""
 
         def get_newest_version(site: str) -> int:
@@ -508,7 +495,7 @@ class Registry:
             rosters = map(self._archive.find_roster, view.roster_ids if view else ())
             return max((roster.version for roster in rosters if roster), default=0)
 
-        sites = sites if self._state.epoch else ()
+        sites = command.sites if self._state.epoch else ()
         return max(active.version + 1, min(map(get_newest_version, sites), default=0))
 
     def create_transitional_rosters(

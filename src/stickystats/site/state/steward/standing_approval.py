@@ -8,10 +8,12 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stickystats.protocol.policy import is_roster_covered
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.site.state.model import Dataset, SiteState
 from stickystats.site.state.recovery.settings import APPROVED_ROSTER_SETTING, record_changes
+
+# It bounds the state that a cheating coordinator can add. Further rosters need the steward.
+MAX_PINNED_ROSTERS = 64
 
 
 def can_pin_roster(dataset: Dataset, roster: Roster, get_roster: Callable[[bytes], Roster]) -> bool:
@@ -19,9 +21,15 @@ def can_pin_roster(dataset: Dataset, roster: Roster, get_roster: Callable[[bytes
     policy, pinned = dataset.policy, dataset.roster_versions
     if not policy.max_dropped_sites or policy.approved_roster_id is None:
         return False
-    if get_roster_id(roster) in pinned:
+    if len(pinned) >= MAX_PINNED_ROSTERS or get_roster_id(roster) in pinned:
         return False
-    return is_roster_covered(policy, get_roster(policy.approved_roster_id), roster, len(pinned))
+    approved, members = get_roster(policy.approved_roster_id), set(roster.members)
+    remaining = tuple(member for member in approved.members if member in members)
+    return (
+        roster == replace(approved, version=roster.version, members=remaining)
+        and roster.version >= approved.version
+        and len(approved.members) - len(remaining) <= policy.max_dropped_sites
+    )
 
 
 def replaces_approved_roster(
