@@ -18,6 +18,7 @@ from tests.coordinator.recovery.repair.test_margins import (
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
+from tests.support.repair import finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 
 
@@ -146,3 +147,25 @@ def test_release_returns_if_only_the_archive_has_its_network_snapshot(coordinato
         expected_document = coordinator.read_document(release_id)
         coordinator.publish_snapshot(SITE_NAMES[0], "s1")
     assert coordinator.read_document(release_id) == expected_document
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an activation opens the gate")
+def test_proposal_in_the_backup_does_not_hide_a_lost_drop(coordinator):
+    coordinator.submit(ProposeRoster(DATASET, ("site-a", "site-c")))
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 2)
+    finish_repair(coordinator)
+    sites = coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).site_names
+    assert "site-c" not in sites or not coordinator.machine.admission.gate.is_open(DATASET)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites pin the first roster again")
+def test_pooled_draw_of_a_lost_returning_roster_is_shared(coordinator):
+    body, other = BODY | {"output": "pooled"}, BODY["statistics"][0] | {"where": "age > 1"}
+    with coordinator.roll_back_on_exit():
+        activate_roster(coordinator, 2)
+        activate_roster(coordinator, 3)
+        request_release(coordinator, body | {"statistics": [*body["statistics"], other]})
+    expected_accounts = coordinator.get_site_accounts()
+    request_release(coordinator, body)
+    assert coordinator.get_site_accounts() == expected_accounts
