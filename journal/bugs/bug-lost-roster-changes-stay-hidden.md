@@ -1,10 +1,27 @@
-# Two lost roster changes that the gate does not notice
+# Two lost roster changes that the gate did not notice
 
-**Found by** an independent tester (a model), on real processes, in the last review before the release. Both are open, and no fix was tried.
+**Found by** an independent tester (a model), on real processes.
 
-| Trigger | Effect | Cause | What a fix needs |
-|---|---|---|---|
-| The backup has a proposed roster, which the operator later replaced with another change. | The old proposal becomes active. New releases used a dropped site, and two pooled repeats raised a charge from 83 to 115. | The sites pin the proposal again by their standing approvals. Its activation counts as the operator's repeat, and the lost roster has the same version. | Holding a proposal from before the epoch until the operator repeats it. That also stops a proposal which the lost entries had activated, which today needs no step. |
-| The rollback loses a drop and a return under standing approvals. | A pooled statistic that a recovered release has was charged again in another release: 350 for 250. | The sites pin the backup's roster again, and a pooled draw depends on the roster's id. | Activating the returning roster again without the operator. The [renewal](bug-drop-reverts-schema.md#why-the-renewal-was-removed) did that, and opened the gate wrongly. |
+## A proposal in the backup
 
-**Tests.** The expected failures `test_proposal_in_the_backup_does_not_hide_a_lost_drop` and `test_pooled_draw_of_a_lost_returning_roster_is_shared`.
+**Symptom.** The backup had a proposed roster, which the operator later replaced with another change. After the restore, the old proposal became
+active. New releases used a dropped site, and two pooled repeats raised a charge from 83 to 115.
+
+**Cause.** The sites pinned the proposal again by their standing approvals, and its activation counted as the operator's repeat.
+
+**Fix.** An epoch marks a pending proposal. It is discarded once a member shows any other later roster, so the gate's usual test applies.
+
+**Rejected.** Discarding every such proposal would add a step where the lost entries had only activated it. Holding it would make the operator's
+`--drop` apply to the old proposal's sites.
+
+**Cost.** A pending change must be repeated if an earlier, withdrawn one had an approval. Two rosters of one version have no order, so the 503
+can name the replaced one; `network repair` lists both.
+
+**Tests.** `test_proposal_in_the_backup_does_not_hide_a_lost_drop`, `test_only_proposal_in_the_backup_becomes_active`.
+
+## A drop and a return, which stays open
+
+The rollback loses a drop and a return under standing approvals. The sites pin the backup's roster again, and a pooled draw depends on the roster's id. So a
+statistic that a recovered release has was charged again in another release: 350 for 250. A fix must activate the returning roster without the
+operator. The [renewal](bug-drop-reverts-schema.md#why-the-renewal-was-removed) did that in some cases, and was removed.
+`test_pooled_draw_of_a_lost_returning_roster_is_shared` is expected to fail.

@@ -33,6 +33,8 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
     check = state.get_open_check()
     if state.rules_version >= 3:  # On old disks, `time_ms` has advanced since the boot.
         await_invited_sites(state, check.lost_since_ms if check else 0)
+        for dataset in state.datasets.values():
+            dataset.is_proposal_restored = dataset.proposed_roster_id is not None
     close_datasets(state, site_epoch)
     if check is not None:
         check.has_rollback_id = True

@@ -167,6 +167,8 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     missing_sites: Since8[tuple[str, ...]] = ()
     revocation_sweeps: Since8[dict[str, Sweep]] = {}  # By analyst; see `admission.cancellation`.
     min_schema_version: Since8[int] = 1  # Of a new current network snapshot. It never decreases.
+    # `proposed_roster_id` predates a rollback, whose lost entries can have replaced it.
+    is_proposal_restored: Since8[bool] = False
     lost_roster_id: Since8[bytes | None] = None  # See `Gate.record_lost_roster`.
 
     @property

@@ -18,7 +18,7 @@ from tests.coordinator.recovery.repair.test_margins import (
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
-from tests.support.repair import finish_repair
+from tests.support.repair import finish_repair, request_repair
 from tests.support.rollbacks import RestorableCoordinator
 
 
@@ -149,14 +149,16 @@ def test_release_returns_if_only_the_archive_has_its_network_snapshot(coordinato
     assert coordinator.read_document(release_id) == expected_document
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an activation opens the gate")
 def test_proposal_in_the_backup_does_not_hide_a_lost_drop(coordinator):
     coordinator.submit(ProposeRoster(DATASET, ("site-a", "site-c")))
     with coordinator.roll_back_on_exit():
         activate_roster(coordinator, 2)
     finish_repair(coordinator)
-    sites = coordinator.machine.archive.get_roster(coordinator.dataset.roster_id).site_names
-    assert "site-c" not in sites or not coordinator.machine.admission.gate.is_open(DATASET)
+    gate = coordinator.machine.admission.gate
+    assert not gate.is_open(DATASET)
+    assert any("--drop site-c" in notice for notice in request_repair(coordinator).notices)
+    activate_roster(coordinator, 2)
+    assert gate.is_open(DATASET)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites pin the first roster again")
@@ -169,3 +171,13 @@ def test_pooled_draw_of_a_lost_returning_roster_is_shared(coordinator):
     expected_accounts = coordinator.get_site_accounts()
     request_release(coordinator, body)
     assert coordinator.get_site_accounts() == expected_accounts
+
+
+def test_only_proposal_in_the_backup_becomes_active(coordinator):
+    coordinator.submit(ProposeRoster(DATASET, tuple(SITE_NAMES[:2])))
+    with coordinator.roll_back_on_exit():
+        coordinator.settle_messages()
+        expected_id = coordinator.dataset.roster_id
+    finish_repair(coordinator)
+    assert coordinator.dataset.roster_id == expected_id
+    assert coordinator.machine.admission.gate.is_open(DATASET)

@@ -244,6 +244,10 @@ class Registry:
             if (view := self.get_view(site, name)) is not None:
                 dataset.totals[site] = parse_amount(view.total)
                 dataset.account_offsets.setdefault(site, Account())
+        if dataset.is_proposal_restored and self._has_competing_roster(name):
+            dataset.proposed_roster_id, dataset.transitional_roster_ids = None, {}
+            self._state.offer_version += 1
+        dataset.is_proposal_restored &= dataset.proposed_roster_id is not None
         proposed_ids = dataset.list_proposed_roster_ids()
         is_activated = (
             bool(proposed_ids)
@@ -304,6 +308,20 @@ class Registry:
         """Return those between the active roster and `roster`. Only a rollback leaves any."""
         active = self._archive.get_roster(self._state.datasets[roster.dataset].roster_id)
         return range(active.version + 1, roster.version)
+
+    def _has_competing_roster(self, name: str) -> bool:
+        """Return whether a member has pinned a later roster that is not of the pending proposal."""
+        dataset = self._state.datasets[name]
+        active, proposed_ids = (
+            self._archive.get_roster(dataset.roster_id),
+            dataset.list_proposed_roster_ids(),
+        )
+        views = filter(None, (self.get_view(site, name) for site in active.site_names))
+        other_ids = {item for view in views for item in view.roster_ids}.difference(proposed_ids)
+        rosters = map(self._archive.find_roster, other_ids)
+        return bool(proposed_ids) and any(
+            it is None or it.version > active.version for it in rosters
+        )
 
     def _has_unreported_member(self, roster_id: bytes) -> bool:
         """Its report can show that an attempt is decided, which a drop must then not refuse."""
@@ -483,6 +501,7 @@ class Registry:
                 command.sites,
             )
         )
+        dataset.is_proposal_restored = False
         if dataset.proposed_roster_id is None:
             dataset.lost_roster_id = None
         dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
