@@ -284,13 +284,16 @@ class Analysts:
         )
 
     def _may_inherit_version(self, attempt):
-        """The network keeps its version if the site that had it is dropped or rolled back."""
-        return any(
-            site.schema_versions[change.value] > 1
-            for name, site in self._model.sites.items()
-            if name not in attempt.snapshots or site.is_rolled_back
-            for change in site.snapshot.changes
-        )
+        """The network keeps its version if the site that had it is dropped or rolled back, or
+        then publishes a snapshot with an earlier version.
+        """
+        for name, site in self._model.sites.items():
+            snapshots = [change.value for change in site.snapshot.changes]
+            if name in attempt.snapshots and not site.is_rolled_back:
+                snapshots = snapshots[: snapshots.index(attempt.snapshots[name])]
+            if any(site.schema_versions[snapshot] > 1 for snapshot in snapshots):
+                return True
+        return False
 
     def _must_inherit_version(self, submission):
         """A pin, a key and a rollback can each select an earlier network snapshot."""

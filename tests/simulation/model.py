@@ -166,7 +166,7 @@ class Model:
         for name, site in self.sites.items():
             for draw in site.recorded_draws - draws[name]:
                 self._add_later_payers(name, draw)
-            self._record_overtaken_draws(name)
+            self._record_overtaken_draws(name, self.attempts)
             site.recorded_draws, site.reported_ms = draws[name].copy(), inf
             if site.is_rolled_back:
                 site.record_double_rollback(self.backup_ms, self.rollback_ms)
@@ -181,12 +181,18 @@ class Model:
                 if item.is_decided and name in item.commit_sites and draw in item.get_draws(name)
             ]
 
-    def _record_overtaken_draws(self, name):
-        """The rollback can reopen a refunded attempt, but a repair keeps the later one's payer."""
+    def _record_overtaken_draws(self, name, later_numbers):
+        """The rollback can reopen a refunded attempt, but a repair keeps the later one's payer.
+
+        Only the commits of the attempts in `later_numbers` count.
+        """
         for draw, attempts in self.sites[name].decided_attempts.items():
             for index, attempt in enumerate(attempts):
                 is_refunded = attempt.outcomes.get(name) is False
-                is_overtaken = any(name in other.commit_times_ms for other in attempts[index + 1 :])
+                is_overtaken = any(
+                    other.call.attempt in later_numbers and name in other.commit_times_ms
+                    for other in attempts[index + 1 :]
+                )
                 if is_refunded and is_overtaken and name not in attempt.published_sites:
                     attempt.overtaken_draws.add((name, draw))
 
@@ -389,6 +395,9 @@ class Model:
         elif isinstance(reply, Committed):
             attempt.commit_times_ms.setdefault(site, self._scheduler.now_ms)
             attempt.concealed_sites.discard(site)
+            if attempt.is_decided and reply.attempt not in self.decided_numbers:
+                # The commit was in flight during the rollback that lost its decision.
+                self._record_overtaken_draws(site, {reply.attempt})
             self._check_outcome(site, attempt, True)
             self._check_budget(site, attempt)
         elif isinstance(reply, Aborted) and reply.is_in_doubt:

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import Policy
+from tests.simulation.attempt_calls import Committed
 from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import PROBE_QUERIES, create_roster
 from tests.simulation.model import AttemptModel, Model
@@ -29,6 +30,17 @@ def create_model(scheduler):
         model.attempts[number] = AttemptModel(call, {SITE: "s0"}, 0, roster)
         model.attempts[number].votes[True].add(SITE)
     return model
+
+
+def create_model_with_later_decision(is_refunded):
+    """Return the model and a backup from between the decisions of attempts 0 and 1."""
+    model = create_model(Scheduler())
+    model.check_decision(0)
+    backup = model.save_log_state()
+    if is_refunded:
+        model.attempts[0].outcomes[SITE] = False
+    model.check_decision(1)
+    return model, backup
 
 
 def assert_only_payer(model, payer):
@@ -89,16 +101,24 @@ def test_later_attempt_may_pay_only_for_a_lost_conflicting_commit(missing_condit
 
 @pytest.mark.parametrize("missing_condition", [None, "refund", "commit", "rollback"])
 def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(missing_condition):
-    model = create_model(Scheduler())
-    model.check_decision(0)
-    backup = model.save_log_state()
-    if missing_condition != "refund":
-        model.attempts[0].outcomes[SITE] = False
-    model.check_decision(1)
+    model, backup = create_model_with_later_decision(is_refunded=missing_condition != "refund")
     if missing_condition != "commit":
         model.attempts[1].commit_times_ms[SITE] = 0
     if missing_condition != "rollback":
         model.roll_back_log_state(*backup)
+    model.attempts[0].published_sites.add(SITE)  # By a successor.
+    model.check_charges(SITE, model.attempts[0].get_draws(SITE))
+    assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
+
+
+@pytest.mark.parametrize("missing_condition", [None, "refund", "commit", "lost decision"])
+def test_later_attempt_may_pay_if_its_commit_arrives_after_the_rollback(missing_condition):
+    model, backup = create_model_with_later_decision(is_refunded=missing_condition != "refund")
+    if missing_condition == "lost decision":
+        backup = model.save_log_state()
+    model.roll_back_log_state(*backup)
+    if missing_condition != "commit":
+        model.check_reply(SITE, Committed(1, b""))
     model.attempts[0].published_sites.add(SITE)  # By a successor.
     model.check_charges(SITE, model.attempts[0].get_draws(SITE))
     assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)

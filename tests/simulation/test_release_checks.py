@@ -69,11 +69,14 @@ def test_lost_charge_needs_an_account_unless_the_site_asks_when_it_joins(
         ({"drop", "used", "rollback"}, [1, 2]),
         ({"drop"}, [1, 2]),
         ({"rollback"}, [1, 2]),
+        ({"rotation", "used"}, [2]),
+        ({"rotation", "used", "key"}, [1, 2]),
+        ({"rotation"}, [1, 2]),
         ({"unrelated rollback"}, [1]),
         (set(), [1]),
     ],
 )
-def test_release_keeps_the_version_of_a_lost_site_only(history, expected_versions, version):
+def test_release_keeps_only_a_lost_or_replaced_version(history, expected_versions, version):
     """`OTHER_SITE` has published version 2, and the release's snapshots all have version 1."""
     model, query = create_two_site_model(), WARD_QUERIES[1]
     earlier, attempt = model.attempts.values()
@@ -81,7 +84,11 @@ def test_release_keeps_the_version_of_a_lost_site_only(history, expected_version
     model.sites[OTHER_SITE].snapshot.changes.append(Change("s1", 0))
     model.sites[OTHER_SITE].is_rolled_back = "rollback" in history
     model.sites[SITE].is_rolled_back = "unrelated rollback" in history
-    if "drop" not in history:
+    if "rotation" in history:
+        model.sites[OTHER_SITE].schema_versions["s2"] = 1
+        model.sites[OTHER_SITE].snapshot.changes.append(Change("s2", 0))
+        attempt.snapshots[OTHER_SITE] = "s2"
+    elif "drop" not in history:
         attempt.snapshots[OTHER_SITE] = "s0"
     if "used" in history:
         earlier.snapshots[OTHER_SITE] = "s1"
