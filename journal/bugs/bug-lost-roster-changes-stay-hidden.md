@@ -1,4 +1,4 @@
-# Two lost roster changes that the gate did not notice
+# Lost roster changes that the gate did not notice
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -25,3 +25,10 @@ The rollback loses a drop and a return under standing approvals. The sites pin t
 statistic that a recovered release has was charged again in another release: 350 for 250. A fix must activate the returning roster without the
 operator. The [renewal](bug-drop-reverts-schema.md#why-the-renewal-was-removed) did that in some cases, and was removed.
 `test_pooled_draw_of_a_lost_returning_roster_is_shared` is expected to fail.
+
+## A closed gate in the backup
+
+Another independent tester (a model) restored a backup that was made while the gate waited for a lost drop. The 503 named only that drop, and its
+repeat opened the gate despite a later lost one. An epoch now forgets `lost_roster_id`, so its sweep searches again
+(`test_gate_in_the_backup_does_not_hide_a_later_lost_drop`). That tester's other case, a pending addition in the backup before a lost drop, is
+the first bug above.

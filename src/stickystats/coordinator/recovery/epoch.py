@@ -35,6 +35,7 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
         await_invited_sites(state, check.lost_since_ms if check else 0)
         for dataset in state.datasets.values():
             dataset.is_proposal_restored = dataset.proposed_roster_id is not None
+            dataset.lost_roster_id = None  # The epoch's sweep finds it again, or a later one.
     close_datasets(state, site_epoch)
     if check is not None:
         check.has_rollback_id = True

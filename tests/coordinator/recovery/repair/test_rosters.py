@@ -151,6 +151,22 @@ def restore_after_withdrawal(coordinator):
     finish_repair(coordinator)
 
 
+def test_gate_in_the_backup_does_not_hide_a_later_lost_drop(coordinator):
+    def change_pinned_roster(*sites):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(coordinator.machine, "get_oldest_roster_versions", dict)
+            coordinator.change_roster(*sites)
+
+    with coordinator.roll_back_on_exit():
+        change_pinned_roster("site-a", "site-b")
+    finish_repair(coordinator)
+    with coordinator.roll_back_on_exit():
+        change_pinned_roster("site-a", "site-b")
+        change_pinned_roster("site-a")
+    finish_repair(coordinator)
+    assert "--drop site-b" in get_admission_refusal(coordinator).detail
+
+
 def test_repair_names_the_withdrawal_that_opens_the_gate(coordinator):
     restore_after_withdrawal(coordinator)
     [notice] = request_repair(coordinator).notices
