@@ -32,3 +32,16 @@ Another independent tester (a model) restored a backup that was made while the g
 repeat opened the gate despite a later lost one. An epoch now forgets `lost_roster_id`, so its sweep searches again
 (`test_gate_in_the_backup_does_not_hide_a_later_lost_drop`). That tester's other case, a pending addition in the backup before a lost drop, is
 the first bug above.
+
+## What discarding a proposal broke
+
+A third independent tester (a model) found two regressions. The discard stays, since a release on a dropped site is worse than either.
+
+| Trigger | Effect | State |
+|---|---|---|
+| The discarded drop had been active, and the site's return was approved. | The repeated drop got the return's version, so a pooled draw was charged again: 21 for 11. | Fixed by that tester's rule: a repeat takes a later roster that has exactly its members, and that they have all pinned. `test_repeated_drop_gets_its_roster_despite_a_pending_return` |
+| An earlier, withdrawn change had one approval. | A pending key replacement was discarded, and no message said so. | Open: `test_restore_keeps_a_proposal_that_replaced_an_approved_one`. A fix must record which rosters were pinned before the proposal. |
+
+Also open, and not attempted: a pinned repeat gets `snapshot_retired` instead of 503 while a dropped site's repair is pending
+(`test_pinned_repeat_waits_for_the_repair_of_a_dropped_site`). And by reading, `network roster` prints a proposal's version as the active one plus 1,
+which can be too low after a rollback.

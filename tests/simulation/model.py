@@ -704,7 +704,12 @@ class Model:
     def _check_charged_sites(self, attempt, charged_sites):
         """A site pays only if it was sent a commit, or has lost its record of the attempt."""
         chain = self._list_chain(attempt)
-        payers = attempt.in_doubt_sites.union(*(item.commit_sites for item in chain))
+        commit_sites = set().union(*(item.commit_sites for item in chain))
+        payers = attempt.in_doubt_sites | commit_sites
+        # A site reports no doubt for a successor once a predecessor's abort has kept its charge.
+        for item in chain[1:]:
+            if item.snapshots.keys() <= commit_sites | item.in_doubt_sites:
+                payers |= item.in_doubt_sites
         others = sorted(set(charged_sites) - payers)
         require(not others, f"P4: the refused attempt {attempt.call.attempt} cost {others}")
 

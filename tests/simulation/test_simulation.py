@@ -324,3 +324,16 @@ def test_repair_assembles_a_release_that_each_site_committed_under_another_attem
 
 def test_later_commit_names_the_payer_of_a_draw_that_a_conflicting_commit_charged():
     run_passing_seeds([7407227], "coordinator_and_site_drops")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.parametrize(
+    ("seed", "preset"),
+    [
+        (83004843, "two_sites_pooled_drops"),
+        (83035912, "swarm"),
+        (83039590, "outages_with_rollback"),
+    ],
+)
+def test_seed_of_an_open_bug_keeps_every_promise(seed, preset):
+    run_passing_seeds([seed], preset)

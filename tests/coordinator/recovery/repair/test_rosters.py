@@ -332,3 +332,36 @@ def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
     finish_repair(coordinator)
     assert coordinator.machine.archive.get_network(network_id).record.schema_version == 2
     assert coordinator.read_document(release_id) == document
+
+
+def test_repeated_drop_gets_its_roster_despite_a_pending_return(coordinator):
+    with coordinator.roll_back_on_exit():
+        coordinator.change_roster(*SITE_NAMES[:2])
+        expected_id = coordinator.dataset.roster_id
+        coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES))
+        coordinator.approve_offers(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    coordinator.change_roster(*SITE_NAMES[:2])
+    assert coordinator.dataset.roster_id == expected_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other approval discards it")
+def test_restore_keeps_a_proposal_that_replaced_an_approved_one(coordinator):
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
+    coordinator.approve_offers("site-a")
+    coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[1:]))
+    coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+    finish_repair(coordinator)
+    assert coordinator.dataset.proposed_roster_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate is open after the drop")
+def test_pinned_repeat_waits_for_the_repair_of_a_dropped_site(coordinator):
+    command = create_admit_command(ADMINISTRATOR, [FIRST], coordinator.dataset.network_snapshot_id)
+    with coordinator.roll_back_on_exit(silent_site="site-c"):
+        coordinator.apply_command(command)
+    settle_messages = coordinator.settle_messages
+    coordinator.settle_messages = lambda _=None: settle_messages("site-c")
+    coordinator.change_roster(*SITE_NAMES[:2])
+    finish_repair(coordinator)
+    assert coordinator.submit(command).refusal.code == "unavailable"

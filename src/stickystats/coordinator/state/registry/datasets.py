@@ -509,13 +509,23 @@ class Registry:
     def _select_version(self, active: Roster, command: commands.ProposeRoster) -> int:
         """A repeat of the last of several changes that a rollback lost gets that roster's id."""
 
-        def get_newest_version(site: str) -> int:
+        def list_pinned_rosters(site: str) -> list[Roster]:
             view = self.get_view(site, active.dataset) if site in self._state.sites else None
             rosters = map(self._archive.find_roster, view.roster_ids if view else ())
-            return max((roster.version for roster in rosters if roster), default=0)
+            return list(filter(None, rosters))
 
-        sites = command.sites if self._state.epoch else ()
-        return max(active.version + 1, min(map(get_newest_version, sites), default=0))
+        pins = list(map(list_pinned_rosters, command.sites if self._state.epoch else ()))
+        members = {self._state.sites[it].member for it in command.sites if it in self._state.sites}
+        equal_versions = [
+            roster.version
+            for roster in (pins[0] if pins and self._state.rules_version >= 3 else ())
+            if roster.version > active.version
+            and set(roster.members) == members
+            and all(roster in rosters for rosters in pins)
+        ]
+        newest_versions = (max((it.version for it in rosters), default=0) for rosters in pins)
+        newest_version = max(active.version + 1, min(newest_versions, default=0))
+        return max(equal_versions, default=newest_version)
 
     def create_transitional_rosters(
         self, active: Roster, sites: tuple[str, ...]
