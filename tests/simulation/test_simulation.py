@@ -326,7 +326,7 @@ def test_later_commit_names_the_payer_of_a_draw_that_a_conflicting_commit_charge
     run_passing_seeds([7407227], "coordinator_and_site_drops")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-last-seeds.md")
 @pytest.mark.parametrize(
     ("seed", "preset"),
     [
