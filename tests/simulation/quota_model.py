@@ -40,9 +40,8 @@ def list_possible_payers(model, name, draw):
         return payers
     payers, attempts = set(), site.decided_attempts[draw]
     for attempt in attempts:
-        if (name, draw) in attempt.overtaken_draws:
-            continue  # The site's commit of a later attempt names the payer.
         is_final = draw not in site.unrecoverable_draws
+        is_final &= (name, draw) not in attempt.overtaken_draws
         if not attempt.is_quota_exempt:
             payers.add(attempt.call.analyst)
         if attempt.may_cost_no_quota:

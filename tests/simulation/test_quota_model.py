@@ -108,7 +108,7 @@ def test_later_attempt_may_pay_only_if_the_site_had_refunded_the_reopened_one(mi
         model.roll_back_log_state(*backup)
     model.attempts[0].published_sites.add(SITE)  # By a successor.
     model.check_charges(SITE, model.attempts[0].get_draws(SITE))
-    assert_only_payer(model, "ben" if missing_condition else "cho")
+    assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
 
 
 @pytest.mark.parametrize("missing_condition", [None, "refund", "commit", "lost decision"])
@@ -121,7 +121,7 @@ def test_later_attempt_may_pay_if_its_commit_arrives_after_the_rollback(missing_
         model.check_reply(SITE, Committed(1, b""))
     model.attempts[0].published_sites.add(SITE)  # By a successor.
     model.check_charges(SITE, model.attempts[0].get_draws(SITE))
-    assert_only_payer(model, "ben" if missing_condition else "cho")
+    assert get_quota_bounds(model, "cho") == (0, 0 if missing_condition else QUERY.epsilon)
 
 
 @pytest.mark.parametrize(
