@@ -96,6 +96,16 @@ def test_failed_sign_in_is_explained_and_a_token_still_works(page, network, prov
     expect(page.locator("#account")).to_contain_text("admin")
 
 
+def test_response_without_the_advertised_iss_is_refused(page, network):
+    page.goto(network.url)
+    get_button(page, SIGN_ON_BUTTON).click()
+    expect(page.get_by_label("Subject")).to_be_visible()
+    page.goto(network.url)
+    state = page.evaluate("JSON.parse(sessionStorage.getItem('stickystats.sign-on.flow')).state")
+    page.goto(f"{network.url}/?code=any&state={state}")
+    expect(page.get_by_role("alert")).to_contain_text("does not name its identity provider")
+
+
 def test_response_that_this_tab_did_not_request_is_ignored(page, network, provider):
     code = provider.create_grant(provider.set_user("other"))["code"]
     page.goto(f"{network.url}/?code={code}&state=other")

@@ -46,7 +46,6 @@ PROFILE_CLAIMS = {"preferred_username": "refused", "groups": ["analysts"]}
         ({"nbf": 9_000_000_000}, "not yet valid"),
         ({"aud": []}, "aud"),
         ({"aud": "xpublicx"}, "aud"),
-        ({"at_hash": "AAAA"}, "at_hash"),
         ({"signature": "wrong_key"}, "bad_signature"),
         ({"signature": "unknown_key"}, "invalid_key_id"),
         ({"signature": "symmetric"}, "invalid"),

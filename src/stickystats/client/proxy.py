@@ -6,7 +6,7 @@ import ssl
 from urllib.parse import urlsplit
 
 from stickystats.client.errors import ConfigurationError
-from stickystats.runtime.config import check_proxy, get_proxy_headers
+from stickystats.runtime.config import check_proxy, get_environment_proxy, get_proxy_headers
 
 # The URLs, with their credentials, whose latest login in this process was accepted.
 _ACCEPTED_PROXIES: set[str] = set()
@@ -16,12 +16,7 @@ def select_proxy(netloc: str, proxy: str | None) -> str | None:
     """Return the proxy for `netloc`: `proxy` if it is set, else by HTTPS_PROXY and NO_PROXY."""
     setting = "proxy"
     if proxy is None:
-        from urllib.request import getproxies, proxy_bypass
-
-        hosts = (netloc, urlsplit(f"//{netloc}").hostname or "")  # The latter has no brackets.
-        if not (proxy := getproxies().get("https")) or any(map(proxy_bypass, hosts)):
-            return None
-        proxy, setting = proxy if "://" in proxy else f"http://{proxy}", "HTTPS_PROXY"
+        proxy, setting = get_environment_proxy(netloc), "HTTPS_PROXY"
     try:
         check_proxy(proxy or None)
     except ValueError as error:

@@ -141,6 +141,16 @@ def check_proxy(proxy: str | None) -> None:
         )
 
 
+def get_environment_proxy(netloc: str) -> str | None:
+    """Return the URL in HTTPS_PROXY, unless NO_PROXY matches `netloc`."""
+    from urllib.request import getproxies, proxy_bypass
+
+    hosts = (netloc, urlsplit(f"//{netloc}").hostname or "")  # The latter has no brackets.
+    if not (proxy := getproxies().get("https")) or any(map(proxy_bypass, hosts)):
+        return None
+    return proxy if "://" in proxy else f"http://{proxy}"
+
+
 def get_proxy_headers(proxy: str) -> dict[str, str]:
     """Return the headers that log in to `proxy`, a URL that has passed `check_proxy`."""
     if not (url := urlsplit(proxy)).username:

@@ -1,5 +1,6 @@
 """`stickystats sign-on`: the OpenID Connect provider of the coordinator."""
 
+import re
 import secrets
 from pathlib import Path
 from typing import Annotated
@@ -14,6 +15,24 @@ SETTINGS_ID_BYTES = 32
 app = typer.Typer(help="Enable or disable single sign-on.", no_args_is_help=True)
 
 CoordinatorDirectory = Annotated[Path, typer.Argument(help="The coordinator's directory.")]
+
+
+def read_authorities(path: Path) -> str:
+    """Return only the certificates of a DER file, or of a PEM file in any encoding, as PEM."""
+    import ssl
+
+    content = path.read_bytes()
+    pattern = rb"-----BEGIN CERTIFICATE-----[\w+/=\s]+-----END CERTIFICATE-----"
+    blocks = re.findall(pattern, content.replace(b"\0", b""))  # UTF-16 pads ASCII with zeros.
+    text = b"\n".join(blocks).decode() if blocks else ssl.DER_cert_to_PEM_cert(content)
+    try:
+        ssl.create_default_context(cadata=text)
+    except ssl.SSLError:
+        message = (
+            f"--ca-file {path} must hold certificates as DER or in `CERTIFICATE` blocks of PEM"
+        )
+        raise typer.BadParameter(message) from None
+    return text
 
 
 @app.command("enable")
@@ -71,8 +90,10 @@ def enable_sign_on(
         settings_id=secrets.token_bytes(SETTINGS_ID_BYTES),
         issuer=issuer,
         client_id=client_id,
-        client_secret=client_secret_file.read_text().strip() if client_secret_file else None,
-        authority=ca_file.read_text() if ca_file else None,
+        client_secret=client_secret_file.read_text("utf-8-sig").strip()
+        if client_secret_file
+        else None,
+        authority=read_authorities(ca_file) if ca_file else None,
         scope=scope,
         name_claim=name_claim,
         groups_claim=groups_claim,

@@ -8,37 +8,35 @@ module loads Authlib, so a replica does that at its first sign-in.
 import asyncio
 import ssl
 from base64 import b64encode
+from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache
 from hashlib import sha256
 from typing import Annotated, Any, NamedTuple, TypeVar
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
 import aiohttp
 import msgspec
 from authlib.oauth2.rfc6749.parameters import prepare_grant_uri
 from authlib.oauth2.rfc7636 import create_s256_code_challenge
-from authlib.oidc.core import CodeIDToken
-from joserfc import jwt
-from joserfc.errors import JoseError
-from joserfc.jwk import KeySet
-from joserfc.jws import JWSRegistry
+from joserfc.errors import InvalidKeyIdError
 
+from stickystats.coordinator.api import id_tokens
+from stickystats.coordinator.api.id_tokens import TOKEN_ERRORS, ClaimSet
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.query.errors import quote_input
-from stickystats.runtime.config import is_loopback
+from stickystats.runtime.config import get_environment_proxy, is_loopback
 
 T = TypeVar("T")
 
 PROVIDER_TIMEOUT_S = 5.0
 MAX_RESPONSE_BYTES = 1 << 20
-CLOCK_SKEW_S = 60
+MAX_HEADER_BYTES = 1 << 17
 DEVICE_GRANT_TYPE = "urn:ietf:params:oauth:grant-type:device_code"
 PENDING_ERROR_CODES = ("authorization_pending", "slow_down")
-SIGNATURE_ALGORITHMS = [
-    *(f"{family}{bit_count}" for family in ("RS", "PS", "ES") for bit_count in (256, 384, 512)),
-    *("Ed25519", "EdDSA"),
-]
+# What providers answer if a client is registered for the other authentication method.
+AUTHENTICATION_ERROR_CODES = ("invalid_client", "unauthorized_client", "invalid_request")
 
 
 class Metadata(msgspec.Struct):
@@ -49,6 +47,7 @@ class Metadata(msgspec.Struct):
     device_authorization_endpoint: str | None = None
     userinfo_endpoint: str | None = None
     token_endpoint_auth_methods_supported: tuple[str, ...] = ("client_secret_basic",)
+    authorization_response_iss_parameter_supported: bool = False
 
 
 class DeviceAuthorization(msgspec.Struct):
@@ -60,24 +59,31 @@ class DeviceAuthorization(msgspec.Struct):
     interval: int = 5
 
 
-class _Tokens(msgspec.Struct):
+class Tokens(msgspec.Struct):
     id_token: str
     access_token: Annotated[str, msgspec.Meta(pattern=r"\A[ -~]+\Z")]
+    nonce: Any = None  # Expected in `id_token`. `_redeem_grant` sets it.
 
 
-class _RequiredClaims(msgspec.Struct):
-    sub: Annotated[str, msgspec.Meta(min_length=1)]
-    iat: Annotated[float, msgspec.Meta(ge=0)]
+class _KeySet(msgspec.Struct):
+    keys: list[Any]
 
 
 class _ErrorResponse(msgspec.Struct):
     error: str
 
 
+class _Response(NamedTuple):
+    url: str
+    status: int
+    content_type: str
+    body: bytes
+
+
 class Claims(NamedTuple):
     subject: str
     issued_ms: int
-    name: str | None  # `None` if the claim is missing, or is an unverified email address.
+    name: str | None  # `None` if the claim is not needed, missing, or an unverified email address.
     groups: list[str]
 
 
@@ -118,7 +124,11 @@ def _report_failure(reason: str) -> Problem:
 
 @lru_cache(maxsize=1)
 def _create_tls_context(authority: str | None) -> ssl.SSLContext:
-    return ssl.create_default_context(cadata=authority)
+    context = ssl.create_default_context(cadata=authority)
+    # The defaults differ by Python version. Any listed authority is trusted, root or intermediate.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    return context
 
 
 class IdentityProvider:
@@ -149,11 +159,11 @@ class IdentityProvider:
         form = {"scope": self._settings.scope, **_create_challenge(code_verifier)}
         return await self._post_form(url, form, DeviceAuthorization)
 
-    async def redeem_code(self, code: str, redirect_uri: str, code_verifier: str) -> Claims:
+    async def redeem_code(self, code: str, redirect_uri: str, code_verifier: str) -> Tokens:
         form = {"grant_type": "authorization_code", "code": code, "redirect_uri": redirect_uri}
         return await self._redeem_grant(form, code_verifier, _derive_nonce(code_verifier))
 
-    async def redeem_device_code(self, device_code: str, code_verifier: str) -> Claims | str:
+    async def redeem_device_code(self, device_code: str, code_verifier: str) -> Tokens | str:
         """Return one of `PENDING_ERROR_CODES` until the user has confirmed the code."""
         form = {"grant_type": DEVICE_GRANT_TYPE, "device_code": device_code}
         try:
@@ -163,76 +173,89 @@ class IdentityProvider:
                 return error.error_code
             raise
 
-    async def _redeem_grant(
-        self, form: dict[str, str], code_verifier: str, nonce: str | None
-    ) -> Claims:
-        settings, metadata = self._settings, self.metadata
-        form = form | {"code_verifier": code_verifier}
-        tokens = await self._post_form(metadata.token_endpoint, form, _Tokens)
-        keys = await _fetch_json(settings, metadata.jwks_uri, dict[str, Any])
-        claims = self._validate_id_token(tokens, keys, nonce)
-        needed_claims = {settings.name_claim, settings.groups_claim}
-        if settings.name_claim == "email":
-            needed_claims.add("email_verified")
-        if not needed_claims <= claims.keys() and metadata.userinfo_endpoint is not None:
-            headers = {"Authorization": f"Bearer {tokens.access_token}"}
-            profile = await _fetch_json(
-                settings, metadata.userinfo_endpoint, dict[str, Any], headers=headers
-            )
-            if profile.get("sub") != claims["sub"]:
-                raise _reject_id_token("its `sub` differs from that of the userinfo response")
-            claims = profile | claims
-        return self._read_claims(claims)
-
-    def _validate_id_token(self, tokens: _Tokens, keys: Any, nonce: str | None) -> dict[str, Any]:
+    async def fetch_claims(self, tokens: Tokens, has_account: Callable[[str], bool]) -> Claims:
+        """Raise unless the provider states the groups. `has_account` takes a subject."""
         settings = self._settings
-        registry = JWSRegistry(algorithms=SIGNATURE_ALGORITHMS, strict_check_header=False)
         try:
-            token = jwt.decode(tokens.id_token, KeySet.import_key_set(keys), registry=registry)
-            claims = CodeIDToken(
-                token.claims,
-                token.header,
-                {"iss": {"essential": True, "value": settings.issuer}},
-                {
-                    "client_id": settings.client_id,
-                    "nonce": nonce,
-                    "access_token": tokens.access_token,
-                },
-            )
-            claims.validate(leeway=CLOCK_SKEW_S)
-            # Unlike the parser of `jwt.decode`, the encoder rejects a lone surrogate.
-            msgspec.json.encode((claims["sub"], claims.get(settings.name_claim)))
-            msgspec.convert(dict(claims), _RequiredClaims)
-        except (JoseError, ValueError, KeyError, TypeError) as error:
+            claims = await self._decode_token(tokens.id_token)
+            id_tokens.validate_claims(claims, settings, tokens.nonce)
+        except TOKEN_ERRORS as error:
             raise _reject_id_token(str(error)[:200].rstrip(": ")) from None
-        return dict(claims)
-
-    def _read_claims(self, claims: dict[str, Any]) -> Claims:
-        name_claim, groups = self._settings.name_claim, claims.get(self._settings.groups_claim)
-        is_unverified = name_claim == "email" and claims.get("email_verified") in (False, "false")
-        name = claims.get(name_claim)
-        name = name.strip().lower() if isinstance(name, str) and not is_unverified else None
-        groups = groups if isinstance(groups, list) else [groups]
-        groups = [group for group in groups if isinstance(group, str)]
+        needed_claims = {settings.groups_claim}
+        if needs_name := not has_account(claims["sub"]):
+            needed_claims.add(settings.name_claim)
+            if settings.name_claim == "email":
+                needed_claims.add("email_verified")
+        if not needed_claims <= claims.keys():
+            claims = await self._fetch_userinfo(tokens.access_token, claims["sub"]) | claims
+        name = id_tokens.read_name(claims, settings.name_claim) if needs_name else None
+        groups = id_tokens.read_groups(claims, settings.groups_claim)
         return Claims(claims["sub"], int(claims["iat"]) * 1000, name, groups)
 
+    async def _redeem_grant(
+        self, form: dict[str, str], code_verifier: str, nonce: str | None
+    ) -> Tokens:
+        form = form | {"code_verifier": code_verifier}
+        tokens = await self._post_form(self.metadata.token_endpoint, form, Tokens)
+        return msgspec.structs.replace(tokens, nonce=nonce)
+
+    async def _decode_token(self, token: str) -> ClaimSet:
+        settings = self._settings
+        keys = (await _fetch_json(settings, self.metadata.jwks_uri, _KeySet)).keys
+        with suppress(InvalidKeyIdError):
+            return id_tokens.decode_claims(token, keys)
+        with suppress(Problem):  # Entra ID lists an application's own key only for this query.
+            provider = await discover_provider(settings, {"appid": settings.client_id})
+            keys = (await _fetch_json(settings, provider.metadata.jwks_uri, _KeySet)).keys
+        return id_tokens.decode_claims(token, keys)
+
+    async def _fetch_userinfo(self, access_token: str, subject: str) -> ClaimSet:
+        """A provider that refuses the token which it has just issued has no more claims to give.
+
+        AD FS does so at every sign-in. Any other failure raises, since claims may be missing.
+        """
+        if (url := self.metadata.userinfo_endpoint) is None:
+            return {}
+        headers = {"Authorization": f"Bearer {access_token}"}
+        response = await _send_request(self._settings, url, None, headers)
+        if response.status in (401, 403):
+            return {}
+        if (response.status, response.content_type) == (200, "application/jwt"):
+            try:
+                claims = await self._decode_token(response.body.decode().strip())
+                msgspec.json.encode(claims.get(self._settings.name_claim))
+            except TOKEN_ERRORS as error:
+                raise _report_failure(f"{url}: {str(error)[:200]}") from None
+        else:
+            claims = _decode_response(response, ClaimSet)
+        if claims.get("sub") != subject:
+            raise _reject_id_token("its `sub` differs from that of the userinfo response")
+        return claims
+
     async def _post_form(self, url: str, form: dict[str, str], response_type: type[T]) -> T:
+        """Metadata lists the provider's authentication methods, but not the client's own."""
         client_id, secret = self._settings.client_id, self._settings.client_secret
-        form, headers = form | {"client_id": client_id}, {}
-        if secret and "client_secret_basic" in self.metadata.token_endpoint_auth_methods_supported:
+        methods = self.metadata.token_endpoint_auth_methods_supported
+        if secret and "client_secret_basic" in methods:
             credentials = f"{quote(client_id, safe='')}:{quote(secret, safe='')}"
-            headers["Authorization"] = f"Basic {b64encode(credentials.encode()).decode()}"
-        elif secret:
-            form["client_secret"] = secret
-        return await _fetch_json(self._settings, url, response_type, form, headers)
+            headers = {"Authorization": f"Basic {b64encode(credentials.encode()).decode()}"}
+            try:
+                return await _fetch_json(self._settings, url, response_type, form, headers)
+            except GrantError as error:
+                if error.error_code not in AUTHENTICATION_ERROR_CODES:
+                    raise
+        form = form | {"client_id": client_id} | ({"client_secret": secret} if secret else {})
+        return await _fetch_json(self._settings, url, response_type, form)
 
 
-async def discover_provider(settings: SignOnSettings) -> IdentityProvider:
+async def discover_provider(
+    settings: SignOnSettings, query: dict[str, str] | None = None
+) -> IdentityProvider:
     url = f"{settings.issuer.rstrip('/')}/.well-known/openid-configuration"
-    metadata = await _fetch_json(settings, url, Metadata)
+    metadata = await _fetch_json(settings, f"{url}?{urlencode(query)}" if query else url, Metadata)
     if metadata.issuer != settings.issuer:
         raise _report_failure(f"its issuer is {metadata.issuer[:300]!r}, not {settings.issuer!r}")
-    try:  # The browser opens this one. `_fetch_json` checks the others.
+    try:  # The browser opens this one. `_send_request` checks the others.
         check_provider_url(metadata.authorization_endpoint, settings.issuer)
     except ValueError as error:
         raise _report_failure(str(error)) from None
@@ -246,29 +269,57 @@ async def _fetch_json(
     form: dict[str, str] | None = None,
     headers: dict[str, str] | None = None,
 ) -> T:
+    response = await _send_request(settings, url, form, headers or {})
+    if form is not None and 400 <= response.status < 500 and response.status != 429:
+        with suppress(ValueError, RecursionError):
+            raise GrantError(msgspec.json.decode(response.body, type=_ErrorResponse).error)
+        if response.status == 401:
+            raise GrantError("invalid_client")
+    return _decode_response(response, response_type)
+
+
+def _decode_response(response: _Response, response_type: type[T]) -> T:
+    """A null member counts as absent, and a number or a boolean can be a string."""
+    if response.status != 200:
+        raise _report_failure(f"{response.url}: HTTP status {response.status}")
+    try:
+        fields = id_tokens.omit_nulls(msgspec.json.decode(response.body, type=dict[str, Any]))
+        return msgspec.convert(fields, response_type, strict=False)
+    except (ValueError, RecursionError) as error:
+        raise _report_failure(f"{response.url}: {str(error)[:300]}") from None
+
+
+async def _send_request(
+    settings: SignOnSettings, url: str, form: dict[str, str] | None, headers: dict[str, str]
+) -> _Response:
     try:
         check_provider_url(url, settings.issuer)
+        parts = urlsplit(url)
         async with aiohttp.ClientSession(
-            timeout=aiohttp.ClientTimeout(PROVIDER_TIMEOUT_S),
-            trust_env=not is_loopback(urlsplit(url).hostname or ""),  # For HTTPS_PROXY.
+            timeout=aiohttp.ClientTimeout(PROVIDER_TIMEOUT_S), max_field_size=MAX_HEADER_BYTES
         ) as session:
             response = await session.request(
                 "GET" if form is None else "POST",
                 url,
                 data=form,
-                headers={"Accept": "application/json", **(headers or {})},
+                headers={"Accept": "application/json", **headers},
                 allow_redirects=False,
+                # `trust_env` would also send the logins in .netrc.
+                proxy=None
+                if is_loopback(parts.hostname or "")
+                else get_environment_proxy(parts.netloc),
                 ssl=await asyncio.to_thread(_create_tls_context, settings.authority),
             )
-            body = await _read_body(response)
-        if form is not None and response.status in (400, 401, 403):
-            raise GrantError(msgspec.json.decode(body, type=_ErrorResponse).error)
-        if response.status != 200:
-            raise ValueError(f"HTTP status {response.status}")
-        return msgspec.json.decode(body, type=response_type)
+            return _Response(
+                url, response.status, response.content_type, await _read_body(response)
+            )
     except TimeoutError:
         raise _report_failure(f"{url}: no response in {PROVIDER_TIMEOUT_S:g} s") from None
-    except (aiohttp.ClientError, OSError, ValueError, RecursionError) as error:
+    except (
+        aiohttp.ClientHttpProxyError
+    ) as error:  # Its text has the proxy's URL, with the password.
+        raise _report_failure(f"{url}: the proxy answered with status {error.status}") from None
+    except (aiohttp.ClientError, OSError, ValueError) as error:
         raise _report_failure(f"{url}: {str(error)[:300]}") from None
 
 

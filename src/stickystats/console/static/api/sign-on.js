@@ -31,6 +31,9 @@ export async function finishSignOn() {
   if (!response.has("code")) {
     throw new Error(`The identity provider refused the sign-in: ${response.get("error")}.`);
   }
+  if (flow.requires_iss && !response.has("iss")) {
+    throw new Error("The response does not name its identity provider. Sign in again.");
+  }
   const body = {
     flow: "code",
     code: response.get("code"),

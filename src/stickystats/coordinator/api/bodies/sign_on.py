@@ -42,6 +42,7 @@ class SignOn(TypedDict):
 class Authorization(TypedDict):
     url: str
     issuer: str
+    requires_iss: bool  # The provider's redirect must then have the parameter `iss` (RFC 9207).
     state: str
     code_verifier: str
 

@@ -6,6 +6,7 @@ The caller holds the state of a sign-in in progress, so each step can go to anot
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from importlib import import_module
 from typing import TYPE_CHECKING, cast
 
@@ -30,7 +31,7 @@ if TYPE_CHECKING:
     from stickystats.coordinator.api.identity_provider import Claims, IdentityProvider
 
 PROVIDER_MODULE = "stickystats.coordinator.api.identity_provider"
-# Per replica. These calls need no token, and each makes up to four calls to the provider.
+# Per replica. These calls need no token, and each makes several calls to the provider.
 SIGN_IN_CALLS_PER_S = 20
 SIGN_IN_CALL_BURST = 100
 
@@ -66,11 +67,14 @@ class SignOnHandlers:
         url = provider.build_authorization_url(
             fields.redirect_uri, state, code_verifier, fields.requires_login
         )
-        return create_json_response(
-            bodies.Authorization(
-                url=url, issuer=settings.issuer, state=state, code_verifier=code_verifier
-            )
-        )
+        body: bodies.Authorization = {
+            "url": url,
+            "issuer": settings.issuer,
+            "requires_iss": provider.metadata.authorization_response_iss_parameter_supported,
+            "state": state,
+            "code_verifier": code_verifier,
+        }
+        return create_json_response(body)
 
     async def authorize_device(self, request: ApiRequest) -> ApiResponse:
         settings, code_verifier = await self._admit_call(), create_token()
@@ -85,7 +89,7 @@ class SignOnHandlers:
         settings = await self._admit_call()
         log_fields = {"flow": str(grant.__struct_config__.tag), "issuer": settings.issuer}
         with self._log_failure(log_fields):
-            claims = await _redeem_grant(settings, grant)
+            claims = await self._redeem_grant(settings, grant, log_fields)
             if isinstance(claims, str):
                 return create_json_response(Status(status=claims), 202)
             log_fields["subject"] = claims.subject
@@ -119,11 +123,37 @@ class SignOnHandlers:
         await self._backend.wait_for_revocations()
         return get_settings(self._backend.machine.state)
 
+    async def _redeem_grant(
+        self, settings: SignOnSettings, grant: bodies.Grant, log_fields: dict[str, str]
+    ) -> "Claims | str":
+        if isinstance(grant, bodies.CodeGrant):
+            if grant.issuer != settings.issuer:
+                detail = f"the code is not from the issuer {settings.issuer!r}"
+                raise Problem("unauthenticated", detail)
+            provider = await _discover_provider(settings)
+            tokens = await provider.redeem_code(grant.code, grant.redirect_uri, grant.code_verifier)
+        else:
+            try:
+                provider = await _discover_provider(settings)
+                result = await provider.redeem_device_code(grant.device_code, grant.code_verifier)
+            except Problem as problem:
+                if problem.code != "unavailable":
+                    raise
+                # After a 503, a client would poll again at once, which RFC 8628 forbids.
+                self._failures.log_failure("sign_in_failed", reason=problem.detail, **log_fields)
+                return "slow_down"
+            if isinstance(result, str):
+                return result
+            tokens = result
+        find_name = partial(self._backend.machine.registry.sign_on.find_name, settings.issuer)
+        return await provider.fetch_claims(tokens, lambda subject: find_name(subject) is not None)
+
     async def _submit_sign_in(self, settings: SignOnSettings, claims: "Claims") -> bodies.Session:
         backend, token, opened_ms = self._backend, create_token(), get_time_ms()
-        user = claims.name or claims.subject
+        name = backend.machine.registry.sign_on.find_name(settings.issuer, claims.subject)
+        user = name or claims.name or claims.subject
         if (role := settings.select_role(claims.groups)) is None:
-            if backend.machine.registry.sign_on.find_name(settings.issuer, claims.subject):
+            if name is not None:
                 removal = RemoveRole(settings.settings_id, claims.subject, claims.issued_ms)
                 await backend.apply_command(removal, None)
             detail = f"the `{settings.groups_claim}` of {user!r} include none with a role"
@@ -158,12 +188,3 @@ async def _discover_provider(settings: SignOnSettings) -> "IdentityProvider":
     module = await asyncio.to_thread(import_module, PROVIDER_MODULE)
     provider: IdentityProvider = await module.discover_provider(settings)
     return provider
-
-
-async def _redeem_grant(settings: SignOnSettings, grant: bodies.Grant) -> "Claims | str":
-    if isinstance(grant, bodies.CodeGrant) and grant.issuer != settings.issuer:
-        raise Problem("unauthenticated", f"the code is not from the issuer {settings.issuer!r}")
-    provider = await _discover_provider(settings)
-    if isinstance(grant, bodies.DeviceGrant):
-        return await provider.redeem_device_code(grant.device_code, grant.code_verifier)
-    return await provider.redeem_code(grant.code, grant.redirect_uri, grant.code_verifier)
