@@ -38,7 +38,7 @@ def run_command(tmp_path, monkeypatch):
         ("difference saved.json case --first otherwise --second 0 --statistic 0", [120]),
         ("ratio saved.json case --first 0 --second 1 --statistic 0 --by age", [0.5, 30 / 140]),
         ("sums saved.json --statistic 1", [120]),
-        ("survival saved.json age --event case=0 --max-time 19 --statistic 0", [1, 1 - 10 / 190]),
+        ("survival saved.json age --event case=0 --max-time 19 --statistic 0", [1, 1 - 10 / 191]),
         ("rates rates.json --event outcome=true --per 1000 --by exposed", [2, 8]),
         ("ratio rates.json exposed --first true --second false --rate outcome=true", [4]),
         (

@@ -190,15 +190,15 @@ def test_survival_is_the_life_table_of_the_source_rows(network):
     (table,) = run_analysis(network, {"entry": NSAIDS, "outcome": OUTCOME}, "survival")
     days, expected_shares = list(map(int, table["labels"])), [100.0]
     assert days == [0, 91, 182, 274, 365, 456, 548, 639, 730]
-    for start, end in pairwise(days):
-        is_at_risk = f"days - has_bled::INT >= {start}"
+    for start, end in pairwise(sorted([1, *days])):
+        at_risk_count = count_new_users(network, is_at_risk := f"days - has_bled::INT >= {start}")
         event_count = count_new_users(network, is_at_risk, f"has_bled AND days <= {end}")
         censored_count = count_new_users(network, is_at_risk, f"NOT has_bled AND days < {end}")
-        assert table["Cohort: still followed"][days.index(start)] == count_new_users(
-            network, is_at_risk
-        )
-        exposed_count = count_new_users(network, is_at_risk) - censored_count / 2
+        if start in days:
+            assert table["Cohort: still followed"][days.index(start)] == at_risk_count
+        exposed_count = at_risk_count - censored_count * (1 + 1 / (end - start)) / 2
         expected_shares.append(expected_shares[-1] * (1 - event_count / exposed_count))
+    del expected_shares[1]
     assert table["Cohort: without the outcome"] == pytest.approx(expected_shares, abs=0.051)
 
 
@@ -214,7 +214,7 @@ def test_empty_cohort_gets_no_rate_and_says_why(network):
     cells = table["columns"]["Rate per 1,000 person-years"] + ratios["columns"]["Ratio"]
     assert [cell["estimate"] for cell in cells] == [None] * 4
     notes = " ".join(table["notes"])
-    assert "there may be no such patients" in notes and "divisor could be noise alone" in notes
+    assert "there may be no such patients" in notes and "could be noise alone" in notes
 
 
 def test_each_statistic_costs_about_one_count(network):

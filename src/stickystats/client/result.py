@@ -262,7 +262,7 @@ class Result:
         sampling_error: bool = False,
         **grouping: Unpack[Grouping],
     ) -> Table:
-        """As `get_difference`, but divide. The bounds are `None` if the divisor may be zero.
+        """As `get_difference`, but divide. If the divisor may be zero, there is at most a `low`.
 
         With `rate`, compare the rates of those cells, as in `get_rates`. With `strata`, which are
         axes or "site", adjust a ratio of proportions or rates by Mantel and Haenszel's weights,
@@ -309,6 +309,7 @@ class Result:
         *,
         min_time: float = 0,
         max_time: float = MAX_FOLLOW_UP_DAYS,
+        censors_first: bool = False,
         sampling_error: bool = False,
         **grouping: Unpack[Grouping],
     ) -> Table:
@@ -316,11 +317,15 @@ class Result:
 
         `event` is another axis and its cells with the event; all other rows are censored. The last
         edge must exceed `max_time`, the longest possible time, since later rows are not counted.
-        Likewise, the first must not exceed `min_time`.
+        Likewise, the first must not exceed `min_time`. A censored row is at risk of the events at
+        its own time, unless `censors_first`.
         """
-        derive = self._outcomes.get_survival
         return self._derive_table(
-            derive, grouping, axis, event, min_time, max_time, sampling_error=sampling_error
+            self._outcomes.get_survival,
+            grouping,
+            *(axis, event, min_time, max_time),
+            censors_first=censors_first,
+            sampling_error=sampling_error,
         )
 
     def _derive_table(

@@ -38,6 +38,16 @@ class Clause(NamedTuple):
     text: str  # Of a criterion: a noun phrase that can follow "patients who have".
 
 
+class EntryRecords(NamedTuple):
+    """A criterion on the entry record is met by any of `events` on the day of entry.
+
+    Without `events`, it reads the entry event itself.
+    """
+
+    columns: Sequence[Column]
+    events: str | None = None
+
+
 def quote_name(name: str) -> str:
     return name if NAME.fullmatch(name) and name.upper() not in KEYWORDS else f'"{name}"'
 
@@ -151,7 +161,7 @@ class CriterionTranslator:
         return events, [clause.expression for clause in clauses], text
 
     def translate_criterion(
-        self, entry: str, entry_columns: Sequence[Column], criterion: model.Criterion
+        self, entry: str, records: EntryRecords, criterion: model.Criterion
     ) -> Clause:
         match criterion:
             case model.EventCriterion():
@@ -159,10 +169,23 @@ class CriterionTranslator:
             case model.PatientCriterion():
                 return self._translate_filter("", self.schema.columns, criterion, entry)
             case model.EntryCriterion():
-                clause = self._translate_filter(f"{entry}.", entry_columns, criterion)
-                return Clause(clause.expression, f"an entry record with {clause.text}")
+                return self._translate_entry_filter(entry, records, criterion)
         expression, text = _translate_range(self.translate_age(entry), False, criterion)
         return Clause(expression, f"an age at entry {text}")
+
+    def _translate_entry_filter(
+        self, entry: str, records: EntryRecords, criterion: model.EntryCriterion
+    ) -> Clause:
+        # `first` selects among the records of one day by their values, such as the order of codes.
+        has_ties = records.events is not None and criterion.column != "start"
+        prefix = "x." if has_ties else f"{entry}."
+        expression, text = self._translate_filter(prefix, records.columns, criterion)
+        if has_ties:
+            expression = (
+                f"exists({records.events} x WHERE x.start = {entry}.start AND {expression})"
+            )
+            text += " (any, of several on the same day)"
+        return Clause(expression, f"an entry record with {text}")
 
     def _translate_count(self, entry: str, criterion: model.EventCriterion) -> Clause:
         events, conditions, text = self.translate_selection(criterion)

@@ -12,6 +12,7 @@ from stickystats.cohorts.criteria import (
     ENTRY_ALIAS,
     Clause,
     CriterionTranslator,
+    EntryRecords,
     format_count,
     join_alternatives,
 )
@@ -22,7 +23,7 @@ from stickystats.query.schema.model import Column, Schema
 COHORT_FILTER = f"exists({COHORT_NAME})"
 OPEN_END = "DATE '9999-12-31'"
 
-_DATE_COLUMNS = (Column("start", "date"),)
+_DATE_RECORDS = EntryRecords((Column("start", "date"),))
 
 
 class Membership(NamedTuple):
@@ -31,7 +32,7 @@ class Membership(NamedTuple):
     sentences: list[str]
     # Per attrition step: the events that remain after it. Each implies the previous one.
     steps: list[Clause]
-    entry_columns: Sequence[Column]
+    entry_records: EntryRecords
     exit_text: str | None  # What the end of a cohort's event means. None if it has no end.
     # The first of these events is the entry record. Unlike the cohort's, it keeps its own `end`.
     entry_events: str = COHORT_NAME
@@ -72,10 +73,13 @@ def _translate_entry(
         rules.append(Clause(expression, f"Keep only those who {rule}"))
     elif entry.prior_days:
         raise InvalidRequest("entry: `prior_days` needs a dataset with observation periods")
-    translate_group = partial(_translate_group, translator, columns)
+    selection = f"({events})"
+    # With "any", the steps test each record in turn, so they have no tie to resolve.
+    records = EntryRecords(columns, selection if entry.occurrence == "first" else None)
+    translate_group = partial(_translate_group, translator, records)
     rules += [call_at(f"groups[{i}]", translate_group, group) for i, group in enumerate(groups)]
 
-    if entry.occurrence == "first" or not rules:
+    if is_first := entry.occurrence == "first" or not rules:
         events, opening = f"first({events})", f"Patients enter at their first record {text}."
     else:
         opening = f"Patients enter at their earliest record {text} that passes every step below."
@@ -92,13 +96,14 @@ def _translate_entry(
     sentences = [opening, *[f"{rule_clause.text}." for rule_clause in rules]]
     exit_text = "the end of observation" if has_periods else None
     code_sets = dict(translator.code_sets)
-    return Membership(code_sets, define, sentences, steps, columns, exit_text, last_step)
+    records = EntryRecords(columns, selection if is_first else last_step)
+    return Membership(code_sets, define, sentences, steps, records, exit_text, last_step)
 
 
 def _translate_group(
-    translator: CriterionTranslator, entry_columns: Sequence[Column], group: model.Group
+    translator: CriterionTranslator, records: EntryRecords, group: model.Group
 ) -> Clause:
-    translate_criterion = partial(translator.translate_criterion, ENTRY_ALIAS, entry_columns)
+    translate_criterion = partial(translator.translate_criterion, ENTRY_ALIAS, records)
     clauses = [
         call_at(f"criteria[{index}]", translate_criterion, criterion)
         for index, criterion in enumerate(group.criteria)
@@ -108,7 +113,7 @@ def _translate_group(
     text = f"; {conjunction} ".join(clause.text for clause in clauses)
     columns_by_type = {
         model.PatientCriterion: translator.schema.columns,
-        model.EntryCriterion: entry_columns,
+        model.EntryCriterion: records.columns,
     }
     birth_column = translator.birth_column
     if any(
@@ -139,7 +144,7 @@ def _read_definitions(
     is_open = definitions.define[COHORT_NAME].rstrip().endswith(f"UNTIL {OPEN_END}")
     exit_text = None if is_open else "cohort exit"
     membership = Membership(
-        definitions.code_sets, definitions.define, [sentence], steps, _DATE_COLUMNS, exit_text
+        definitions.code_sets, definitions.define, [sentence], steps, _DATE_RECORDS, exit_text
     )
     if (record := definitions.entry_record) is None:
         return membership
@@ -148,7 +153,8 @@ def _read_definitions(
             f"definitions: `define` must have {quote_input(record.events)}, for `entry_record`"
         )
     columns = call_at("definitions", translator.get_table, record.table).columns
-    return membership._replace(entry_columns=columns, entry_events=record.events)
+    records = EntryRecords(columns, record.events)
+    return membership._replace(entry_records=records, entry_events=record.events)
 
 
 def _import_atlas(definition: dict[str, Any]) -> Membership:
@@ -178,5 +184,5 @@ def _import_atlas(definition: dict[str, Any]) -> Membership:
     if cohort.end_strategy or cohort.censor_window:
         steps.append(Clause(COHORT_NAME, "Apply the definition's exit rules and censor window"))
     return Membership(
-        imported["code_sets"], imported["define"], sentences, steps, _DATE_COLUMNS, "cohort exit"
+        imported["code_sets"], imported["define"], sentences, steps, _DATE_RECORDS, "cohort exit"
     )

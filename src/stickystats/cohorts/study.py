@@ -124,7 +124,10 @@ class Study:
                 | {"expected_count": _NOMINAL_ROW_COUNT}
                 for axes in strata
             ]
-            time_axis = {"column": "study_days_without_outcome", "edges": _list_day_edges(max_days)}
+            edges = list_day_edges(max_days)
+            if self.membership.exit_text:  # Patients with no day of follow-up get their own bin.
+                edges = sorted({*edges, 1})
+            time_axis = {"column": "study_days_without_outcome", "edges": edges}
             analyses["survival"] = [build_histogram(outcome_axis, time_axis)]
         return analyses
 
@@ -134,8 +137,8 @@ class Study:
         self.define[name] = expression
 
     def _add_condition(self, location: str, name: str, criterion: model.Criterion) -> str:
-        columns = self.membership.entry_columns
-        translate_criterion = partial(self._translator.translate_criterion, _ENTRY, columns)
+        records = self.membership.entry_records
+        translate_criterion = partial(self._translator.translate_criterion, _ENTRY, records)
         clause: Clause = call_at(location, translate_criterion, criterion)
         self._add_definition(name, f"({clause.expression}) IS TRUE")
         return clause.text
@@ -199,7 +202,7 @@ def _build_age_axis(edges: tuple[int, ...]) -> dict[str, Any]:
     return {"column": "study_age", "edges": [-_AGE_BOUND, *edges, _AGE_BOUND]}
 
 
-def _list_day_edges(max_days: int) -> list[int]:
+def list_day_edges(max_days: int) -> list[int]:
     """The last bin holds the patients who completed follow-up. No bin is under half a width."""
     width = next(
         (width for width in _BIN_WIDTHS_DAYS if max_days < width * (MAX_SURVIVAL_BINS + 0.5)),

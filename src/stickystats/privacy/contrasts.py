@@ -42,9 +42,26 @@ def subtract_operands(first: Operand, second: Operand) -> Estimates:
 
 
 def divide_operands(first: Operand, second: Operand) -> Estimates:
-    ratio = estimate_ratio(first.restore_margins(), second.restore_margins())
-    ratio = _include_extremes(ratio, np.divide, first, second)
-    return Estimates(*np.maximum(ratio, 0.0)) if min(first.minimum, second.minimum) >= 0 else ratio
+    dividend, divisor = first.restore_margins(), second.restore_margins()
+    ratio = _include_extremes(estimate_ratio(dividend, divisor), np.divide, first, second)
+    if min(first.minimum, second.minimum) < 0:
+        return omit_unbounded(ratio)
+    # A divisor that may be zero, but cannot be negative, still bounds the ratio from below.
+    shifted = Estimates(*np.subtract(divisor, np.minimum(divisor.estimate, 0.0)))
+    with np.errstate(divide="ignore", invalid="ignore"):
+        low = np.where(dividend.low > 0, _get_lowest_ratio(dividend, shifted), 0.0)
+        is_unknown = first.spans_range() | second.spans_range()
+        low = np.where(is_unknown, np.minimum(low, first.estimates.low / shifted.high), low)
+    one_sided = (ratio.estimate, low, np.full_like(low, np.nan))
+    return omit_unbounded(Estimates(*np.where(divisor.low > 0, np.maximum(ratio, 0.0), one_sided)))
+
+
+def omit_unbounded(ratios: Estimates) -> Estimates:
+    """A ratio with no upper bound has no estimate, and a lower bound only if that is positive."""
+    estimate, low, high = ratios
+    is_bounded = np.isfinite(high)
+    has_low = is_bounded | (np.isfinite(low) & (low > 0))
+    return Estimates(*np.where([is_bounded, has_low, is_bounded], (estimate, low, high), np.nan))
 
 
 def _include_extremes(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from stickystats.privacy.contrasts import omit_unbounded
 from stickystats.privacy.derived import CONTINUITY_CORRECTION, NORMAL_QUANTILE, estimate_proportions
 from stickystats.privacy.intervals import Estimates, FloatArray, clip_interval
 
@@ -123,35 +124,46 @@ def _solve_ratio(
     """Bound a ratio that cannot be negative, by Fieller's method.
 
     A ratio r is accepted if (numerator - r * denominator)**2 is at most its squared margin, which
-    is that of `noise` plus r * `sampling_slope`. The bounds are NaN if `denominator` may be zero.
+    is that of `noise` plus r * `sampling_slope`. If `denominator` may be zero, there is at most
+    a lower bound.
     """
     numerator = np.maximum(numerator, 0.0)
 
     def solve_bound(sign: int) -> FloatArray:
         dividend = np.maximum(numerator + sign * corrections[0], 0.0)
-        divisor = denominator - sign * corrections[1]
-        leading = np.where(divisor > np.sqrt(noise[1, 1]), divisor**2 - noise[1, 1], np.nan)
+        divisor = np.maximum(denominator - sign * corrections[1], 0.0)
+        leading, constant = divisor**2 - noise[1, 1], dividend**2 - noise[0, 0]
         center = dividend * divisor - noise[0, 1] + np.maximum(sampling_slope, 0.0) / 2
-        root = np.sqrt(np.maximum(center**2 - leading * (dividend**2 - noise[0, 0]), 0.0))
-        bound: FloatArray = np.maximum((center + sign * root) / leading, 0.0)
-        return bound
+        root = np.sqrt(np.maximum(center**2 - leading * constant, 0.0))
+        if sign < 0:  # This form of the smaller root also holds if `leading` is not positive.
+            return np.where(constant > 0, constant / (center + root), 0.0)
+        return np.where(leading > 0, np.maximum((center + root) / leading, 0.0), np.nan)
 
-    low, high = solve_bound(-1), solve_bound(1)
-    estimate = np.where(denominator > 0, numerator / denominator, np.nan)
-    return Estimates(estimate, np.where(np.isnan(high), np.nan, low), high)
+    return omit_unbounded(Estimates(numerator / denominator, solve_bound(-1), solve_bound(1)))
 
 
 @np.errstate(divide="ignore", invalid="ignore")
-def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estimates, FloatArray]:
+def estimate_survival(
+    incidence: Incidence,
+    sampling_error: bool,
+    widths: FloatArray | float = np.inf,
+    censors_first: bool = False,
+) -> tuple[Estimates, FloatArray]:
     """Return the actuarial survival and the rows at risk, at the start of each bin.
 
     The arrays have the shape (groups, bins), and `bases` counts the rows whose time is in a bin.
     From the first bin whose survivors could be noise alone, there is only an upper bound.
+
+    `widths` has the number of distinct times in each bin but the last. A censored row is at risk
+    through its own time, or with `censors_first` only before it. So a bin of width 1 has Kaplan and
+    Meier's factor.
     """
     events, exits, noise = incidence
+    censored = (exits - events)[:, :-1]
+    unexposed_shares = (1 + (1 if censors_first else -1) / widths) / 2
     at_risk = np.cumsum(exits[:, ::-1], axis=1)[:, ::-1]
     later_bin_counts = np.arange(exits.shape[1] - 1, 0, -1)
-    exposed = (at_risk - (exits - events) / 2)[:, :-1]
+    exposed = at_risk[:, :-1] - unexposed_shares * censored
     survivors = exposed - events[:, :-1]
     is_known = survivors > MIN_DIVISOR_MARGINS * np.sqrt(later_bin_counts * noise[1, 1])
     ratio_bounds = _bound_bin_survival(
@@ -164,7 +176,8 @@ def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estim
     # exits, the derivative is Greenwood's sum.
     terms = 1 / survivors - 1 / exposed
     greenwood_sums = np.cumsum(terms, axis=1)
-    gradients = np.array([terms / 2 - 1 / survivors, greenwood_sums - terms / 2])
+    unexposed_terms = unexposed_shares * terms
+    gradients = np.array([unexposed_terms - 1 / survivors, greenwood_sums - unexposed_terms])
     squared_margins = np.cumsum(np.einsum("igb,ij,jgb->gb", gradients, noise, gradients), axis=1)
     squared_margins += later_bin_counts * noise[1, 1] * greenwood_sums**2
     below = above = survival * np.sqrt(squared_margins)
@@ -177,10 +190,11 @@ def estimate_survival(incidence: Incidence, sampling_error: bool) -> tuple[Estim
         _, low, high = estimate_proportions(estimate * sizes, sizes, 0.0, 0.0, True)
         below, above = np.hypot(below, estimate - low), np.hypot(above, high - estimate)
         # Only the bin of a censoring is known. These curves have it at the start and at the end.
-        censored = np.maximum(exits - events, 0.0)[:, :-1]
+        unordered = np.maximum(censored, 0.0) * (widths > 1)
+        fewest = exposed - (1 - unexposed_shares) * unordered
         earliest, latest = (
             np.cumprod(np.clip(1 - events[:, :-1] / np.maximum(counts, 1e-9), 0.0, 1.0), axis=1)
-            for counts in (exposed - censored / 2, exposed + censored / 2)
+            for counts in (fewest, fewest + unordered)
         )
         below += np.maximum(estimate - earliest, 0.0)
         above += np.maximum(latest - estimate, 0.0)

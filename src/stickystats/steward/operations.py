@@ -4,6 +4,7 @@ A refused or failed operation raises RpcError, and an invalid argument or source
 """
 
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -29,7 +30,13 @@ from stickystats.steward.client import DEFAULT_TIMEOUT_S, StewardClient
 from stickystats.steward.erasure import erase_retired_rows
 from stickystats.steward.source_checks import check_sources
 from stickystats.steward.unknown_codes import add_unknown_codes
-from stickystats.store.manifest import MANIFEST_NAME, DamagedStore, decode_manifest
+from stickystats.store.manifest import (
+    MANIFEST_NAME,
+    DamagedStore,
+    Manifest,
+    decode_manifest,
+    read_manifest,
+)
 from stickystats.store.options import LoadError, LoadOptions, ProgressCallback
 from stickystats.versions import describe_required_upgrade
 
@@ -129,7 +136,7 @@ def publish_snapshot(
             source_files = () if is_unwatched else tuple(report.source_files)
             check_sources(client, dataset, source_files, timeout_s)  # Before any rows are uploaded.
             check_refresh = partial(
-                _check_refresh, client, key, as_of, report.row_count, confirm_refresh
+                _check_refresh, client, key, as_of, read_manifest(store_directory), confirm_refresh
             )
             check_refresh(status)
             upload_failures = upload_store()
@@ -281,32 +288,39 @@ def _check_refresh(
     client: StewardClient,
     key: StoreKey,
     as_of: str | None,
-    row_count: int,
+    manifest: Manifest,
     confirm_refresh: Callable[[str], None],
     status: DatasetStatus,
 ) -> None:
-    if doubts := _list_refresh_doubts(client, status, key, as_of, row_count):
+    if doubts := _list_refresh_doubts(client, status, key, as_of, manifest):
         confirm_refresh(f"snapshot {key.snapshot} {', and '.join(doubts)}")
 
 
 def _list_refresh_doubts(
-    client: StewardClient, status: DatasetStatus, key: StoreKey, as_of: str | None, row_count: int
+    client: StewardClient,
+    status: DatasetStatus,
+    key: StoreKey,
+    as_of: str | None,
+    manifest: Manifest,
 ) -> list[str]:
     """Return the signs of a truncated or outdated export."""
-    name = status.current_snapshot
+    name, row_count = status.current_snapshot, manifest.row_count
     if name is None:
         return ["has no rows"] * (row_count == 0)
     if name == key.snapshot:
         return []
     current = status.snapshots[name]
     doubts = []
-    current_row_count = _read_row_count(client, StoreKey(key.dataset, name, current.fingerprint))
-    if current_row_count is None:
+    previous = _fetch_manifest(client, StoreKey(key.dataset, name, current.fingerprint))
+    if previous is None:
         doubts += ["has no rows"] * (row_count == 0)
-    elif row_count < MIN_REFRESH_ROW_SHARE * current_row_count:
-        doubts.append(
-            f"has {row_count:,} rows where the current snapshot {name} has {current_row_count:,}"
-        )
+    else:
+        sizes = _list_sizes(manifest, has_event_counts := bool(previous.event_counts))
+        doubts += [
+            f"has {sizes[unit]:,} {unit} where the current snapshot {name} has {previous_size:,}"
+            for unit, previous_size in _list_sizes(previous, has_event_counts).items()
+            if sizes.get(unit, previous_size) < MIN_REFRESH_ROW_SHARE * previous_size
+        ]
     if key.snapshot in status.snapshots:
         as_of = status.snapshots[key.snapshot].as_of
     if as_of and current.as_of and as_of < current.as_of:
@@ -316,7 +330,18 @@ def _list_refresh_doubts(
     return doubts
 
 
-def _read_row_count(client: StewardClient, key: StoreKey) -> int | None:
+def _list_sizes(manifest: Manifest, has_event_counts: bool) -> dict[str, int]:
+    """Return sizes by their unit. The manifest of an older store has only its tables' bytes."""
+    sizes = Counter(rows=manifest.row_count)
+    if has_event_counts:
+        sizes.update({f"events in {name}": count for name, count in manifest.event_counts.items()})
+    else:
+        for part in (part for file in manifest.files.values() for part in file.parts if part.table):
+            sizes[f"bytes in {part.table}"] += part.stop - part.start
+    return sizes
+
+
+def _fetch_manifest(client: StewardClient, key: StoreKey) -> Manifest | None:
     """Return None if no replica has an intact manifest. The log holds no row count."""
     # The leader comes first, since it is known to answer.
     calls: list[Callable[[Any], Any]] = [client.call_leader]
@@ -326,7 +351,7 @@ def _read_row_count(client: StewardClient, key: StoreKey) -> int | None:
             content = b""
             while chunk := call_method(methods.ReadChunk(key, MANIFEST_NAME, len(content))):
                 content += chunk
-            return decode_manifest(content).row_count
+            return decode_manifest(content)
     return None
 
 

@@ -70,6 +70,7 @@ class Manifest(msgspec.Struct, frozen=True):
     # Whether the load enforced `schema.max_row_codes`. Versions up to 0.5.0 did not record it.
     limits_row_codes: bool = False
     event_layout_version: int = EVENT_LAYOUT_VERSION
+    event_counts: dict[str, int] = {}  # By table. Versions up to 0.8.0 did not record them.
 
     @property
     def needs_migration(self) -> bool:
@@ -91,6 +92,7 @@ class _Content(msgspec.Struct, omit_defaults=True):
     files: dict[str, StoreFile]
     limits_row_codes: bool = False
     event_layout_version: int = _UNDECLARED_EVENT_LAYOUT_VERSION  # Only with event tables.
+    event_counts: dict[str, int] = {}
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
@@ -105,6 +107,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
             manifest.event_layout_version
             if manifest.schema.tables
             else _UNDECLARED_EVENT_LAYOUT_VERSION,
+            manifest.event_counts,
         )
     )
     checksum = hashlib.sha256(content).hexdigest()
@@ -143,6 +146,7 @@ def decode_manifest(data: bytes) -> Manifest:
         content.files,
         content.limits_row_codes,
         version,
+        content.event_counts,
     )
 
 
@@ -161,6 +165,7 @@ def write_manifest(
     limits_row_codes: bool = False,
     table_ranges: Mapping[str, range] | None = None,
     thread_count: int = HASH_THREAD_COUNT,
+    event_counts: dict[str, int] | None = None,
 ) -> Manifest:
     """Checksum the files in `directory` and add the manifest.
 
@@ -170,7 +175,15 @@ def write_manifest(
         path.name: _describe_file(path, table_ranges, thread_count)
         for path in sorted(directory.iterdir())
     }
-    manifest = Manifest(STORE_FORMAT, schema, row_count, fingerprint, files, limits_row_codes)
+    manifest = Manifest(
+        STORE_FORMAT,
+        schema,
+        row_count,
+        fingerprint,
+        files,
+        limits_row_codes,
+        event_counts=event_counts or {},
+    )
     (directory / MANIFEST_NAME).write_bytes(encode_manifest(manifest))
     for path in directory.iterdir():
         path.chmod(0o600)

@@ -67,12 +67,16 @@ def test_ratio_of_symmetric_intervals_is_fiellers(numerator, denominator):
     assert np.ravel(estimate_ratio(first, second)[1:]) == pytest.approx(sorted(roots))
 
 
-def test_ratio_has_no_bounds_if_the_divisor_may_be_zero():
+def test_ratio_has_only_a_lower_bound_if_the_divisor_may_be_zero():
     result = create_result({"kind": "histogram", "by": [SEX], **COST}, [[100, 5, 4]])
     first, second, third = result.pooled
     assert second.low < 0 < second.estimate and third.estimate == 0
     assert result.get_ratio("sex", "female", "male").to_records() == [
-        {"estimate": first.estimate / second.estimate, "low": None, "high": None}
+        {
+            "estimate": None,
+            "low": pytest.approx(3.39, abs=0.01),
+            "high": None,
+        }
     ]
     assert result.get_ratio("sex", "female", "other")["estimate"] == [None]
 

@@ -134,9 +134,9 @@ def test_survival_covers(cost, is_sampled, row_count, bin_count, event_share, ce
             return generator.multinomial(row_count, shares.ravel(), TRIAL_COUNT)
         return np.tile(counts.ravel(), TRIAL_COUNT)
 
-    expected = [1.0]
-    for index, (censored, events) in enumerate(counts[:-1]):
-        expected.append(expected[-1] * (1 - events / (counts[index:].sum() - censored / 2)))
+    expected = [1.0]  # Kaplan and Meier's estimate, since each bin is one day.
+    for index, (_, events) in enumerate(counts[:-1]):
+        expected.append(expected[-1] * (1 - events / counts[index:].sum()))
     days = {"column": "days", "edges": [*range(bin_count + 1), 100_000]}
     results = create_results(
         {"kind": "histogram", "by": [TRIALS, days, OUTCOME], **cost}, draw_values

@@ -15,6 +15,8 @@ key = "id"
 columns.age = { type = "integer", min = 0, max = 100, nullable = true }
 columns.outcome = { type = "boolean" }
 """)
+# Over a bin of 30 days, a censored row is at risk on 15.5.
+CURVE = np.cumprod([1, 1 - 900 / (10_000 - 2000 * 14.5 / 30), 1 - 1400 / (7100 - 200 * 14.5 / 30)])
 GROUPS = ("exposed", True, False)
 # By site, batch, exposure and outcome.
 COUNTS = np.random.default_rng(0).integers(500, 20_000, (3, 2, 2, 2))
@@ -92,12 +94,48 @@ def test_stratum_without_a_reference_group_is_omitted_and_reported():
 def test_life_table(histogram):
     table = histogram.get_survival("days", EVENT, max_time=100, by="exposed", sampling_error=True)
     assert table["days"] == [0, 30, 60] * 2
-    assert table["estimate"] == pytest.approx([1, 0.9, 0.72, 1, 1, 0.5])
+    assert table["estimate"] == pytest.approx([*CURVE, 1, 1, 0.5])
     assert table["at_risk"] == [10_000, 7100, 5500, 1000, 1000, 500]
     greenwood_margin = 1.96 * 0.72 * np.sqrt(900 / 9000 / 8100 + 1400 / 7000 / 5600)
     censoring_range = (1 - 900 / 10_000) * (1 - 1400 / 7100) - (1 - 900 / 8000) * (1 - 1400 / 6900)
     expected_width = 2 * greenwood_margin + censoring_range
     assert table["high"][2] - table["low"][2] == pytest.approx(expected_width, rel=0.01)
+
+
+@pytest.mark.parametrize(("censors_first", "expected"), [(False, [0.9, 0.72]), (True, [0.8, 0.4])])
+def test_bins_of_one_day_give_the_kaplan_meier_estimate(censors_first, expected):
+    days = {"column": "days", "edges": [0, 1, 2, 100_000]}
+    counts = np.array([[500, 100], [240, 80], [80, 0]]) * 1000
+    result = create_exact_result(counts, kind="histogram", by=[days, OUTCOME])
+    table = result.get_survival("days", EVENT, censors_first=censors_first, sampling_error=True)
+    assert table["estimate"] == pytest.approx([1, *expected])
+    assert np.subtract(table["high"], table["low"]).max() < 0.01
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"only": {"outcome": True}}, {"proportion": EVENT}, {"proportion": EVENT, "strata": "site"}],
+    ids=str,
+)
+def test_ratio_to_no_event_has_only_a_lower_bound(options):
+    result = create_exact_result([[500, 0], [470, 30]], kind="histogram", by=[EXPOSED, OUTCOME])
+    table = result.get_ratio(*GROUPS, sampling_error=True, **options)
+    assert (table["estimate"], table["high"]) == ([None], [None])
+    assert 4 < table["low"][0] < 8.1  # The exact conditional bound is 8.0.
+
+
+def test_ratio_of_small_noisy_counts_has_no_estimate_without_bounds():
+    fields = {
+        "kind": "histogram",
+        "by": [BATCH | {"edges": list(range(401))}, EXPOSED],
+        "rho": "0.01",
+    }
+    result = create_result(fields, [[5, 20]] * 400, schema=OUTCOME_SCHEMA)
+    table = result.get_ratio(*GROUPS, by="batch")
+    estimate, low, high = (np.array(table[name], float) for name in ("estimate", "low", "high"))
+    assert (np.isnan(estimate) == np.isnan(high)).all() and np.isnan(high).sum() > 200
+    assert (low[np.isnan(high)] > 0).sum() > 100 and not (low < 0).any()
+    assert ((low > 4) | (high < 4)).mean() < 0.05
 
 
 def test_site_without_rows_has_no_curve(histogram):
@@ -110,7 +148,7 @@ def test_survival_plot_has_one_curve_per_group(histogram):
     figure = histogram.get_survival("days", EVENT, max_time=100, by="exposed").plot()
     points = np.array([line.get_xydata() for line in figure.axes[0].lines])
     pyplot.close(figure)
-    expected = np.array([[[0, 1], [30, 0.9], [60, 0.72]], [[0, 1], [30, 1], [60, 0.5]]])
+    expected = np.array([[[0, 1], [30, CURVE[1]], [60, CURVE[2]]], [[0, 1], [30, 1], [60, 0.5]]])
     assert points == pytest.approx(expected)
 
 

@@ -178,7 +178,7 @@ class Analysis(Cells):
             radii = [groups.noise.get_radius(1)] * len(weights)
         else:
             estimates = derived.estimate_count_operands(totals, count_noise, sampling_error)
-            return self.get_totals(grouping), contrasts.Operand(estimates)
+            return self.get_totals(grouping), contrasts.Operand(estimates, minimum=0.0)
         estimates = _read_estimates(table)
         margins = derived.get_ratio_margins(estimates.estimate, totals, weights, radii)
         return table, contrasts.Operand(estimates, margins, weights[0], weights[-1])

@@ -102,6 +102,7 @@ class OutcomeAnalysis(Cells):
         event: AxisCells,
         min_time: float,
         max_time: float,
+        censors_first: bool,
         sampling_error: bool,
         grouping: Grouping,
     ) -> Table:
@@ -135,7 +136,10 @@ class OutcomeAnalysis(Cells):
         )
         times = [convert_units(axis, edge) for edge in axis.edges[:-1]]
         incidence = Incidence(events[:, : len(times)], exits[:, : len(times)], noise)
-        estimates, at_risk = outcomes.estimate_survival(incidence, sampling_error)
+        widths = np.diff(np.array(axis.edges[:-1], dtype=object)).astype(np.float64)
+        estimates, at_risk = outcomes.estimate_survival(
+            incidence, sampling_error, widths, censors_first
+        )
         groups = groups._replace(inner=Column(axis_name, times))
         table = build_table(title, groups, estimates, sampling_error)
         counts = convert_values(groups.flatten(np.rint(at_risk)), is_integer=True)

@@ -12,7 +12,7 @@ from stickystats.client.columns import Column
 from stickystats.client.release import Release
 from stickystats.client.result import Result
 from stickystats.client.tables import INTERVAL_COLUMNS, Table
-from stickystats.cohorts.study import STRATUM_AGE_EDGES, AnalysisName, Study
+from stickystats.cohorts.study import STRATUM_AGE_EDGES, AnalysisName, Study, list_day_edges
 from stickystats.coordinator.server.cohort_plans import build_study
 from stickystats.protocol.document import expand_document
 from stickystats.query.errors import InvalidRequest
@@ -90,8 +90,8 @@ def derive_tables(
             )
         if any(c and c.high is None for cells in table.columns.values() for c in cells):
             table.notes.append(
-                "There is no estimate where the divisor could be noise alone. A larger cohort or "
-                "a smaller margin can give one."
+                "There is no estimate or upper limit where the divisor is zero or could be noise "
+                "alone. A larger cohort or a smaller margin can give them."
             )
         table.missing_sites = list(missing_sites)
         table.csv = _format_csv(table)
@@ -130,8 +130,6 @@ def _read_cells(table: Table, unit: Unit, names: Sequence[str] = INTERVAL_COLUMN
             None if value is None else float(value.scaleb(places).to_integral(mode).scaleb(-places))
             for value, mode in zip(values, modes, strict=True)
         )
-        # A quotient has no upper bound if its divisor could be noise alone, and then says nothing.
-        estimate = None if upper is None else estimate
         cells.append(TableCell(estimate, lower, upper, unit, places))
     return cells
 
@@ -239,20 +237,24 @@ def _derive_survival(study: Study, results: list[Result]) -> list[CohortTable]:
     columns: dict[str, list[TableCell | None]] = {}
     assert study.outcome
     bins, summaries = result.axes[result.axis_names.index(axes.other)].labels[:-1], []
+    has_day_one = 1 in list_day_edges(study.outcome.max_days)
     for index, group in enumerate(_list_groups(study)):
         grouping = _select_group(result, index)
         curve = result.get_survival(
             axes.other,
             (axes.boolean, True),
             max_time=study.outcome.max_days,
+            censors_first=True,  # The time counts the days without the outcome.
             sampling_error=True,
             **grouping,
         )
-        labels, cells = list(map(str, curve[axes.other])), _read_cells(curve, "percent")
+        days, shares = curve[axes.other], _read_cells(curve, "percent")
+        rows = [row for row, day in enumerate(days) if day != 1 or has_day_one]
+        labels, cells = [str(days[row]) for row in rows], [shares[row] for row in rows]
         columns[f"{group}: without the outcome"] = cells
         columns[f"{group}: still followed"] = [
             _read_cells(result.get_totals(**_select_group(result, index, **only)), "count")[0]
-            for only in ({axes.other: bins[start:]} for start in range(len(bins)))
+            for only in ({axes.other: bins[start:]} for start in rows)
         ]
         summaries += [f"{group}: {text}" for text in _summarize_curve(labels, cells)]
     notes = [
@@ -260,8 +262,8 @@ def _derive_survival(study: Study, results: list[Result]) -> list[CohortTable]:
         study.comparison_sentence,
         study.comparison_sentence and "The curves are not adjusted for age or anything else.",
         _SAMPLING_NOTE.format("shares"),
-        "The other ranges cover only the noise. Outcomes and exits are taken to be spread evenly "
-        "within each interval, and no range covers that approximation.",
+        "The other ranges cover only the noise. The estimates take exits to be spread evenly "
+        "within each interval, and the ranges of shares allow for any other timing.",
         _OUTCOME_NOTE,
     ]
     title = "Patients without the outcome"

@@ -28,6 +28,7 @@ def create_store(
     """Raises OSError, also if the device changed the file before it was hashed."""
     path = store_directory / ROWS_NAME
     row_count = sum(count_rows(run, table.schema) for run in table.runs)
+    event_counts = {}
     with path.open("wb") as file:
         output = StoreOutput(file, work_directory, options)
         layout, positions = write_rows(table, output, on_progress)
@@ -37,6 +38,9 @@ def create_store(
                 table.schema, events.tables, row_count, output, options, on_progress
             )
             layout, fingerprint = replace(layout, events=events_layout), events.fingerprint
+            event_counts = {
+                name: sum(item.partition_event_counts) for name, item in events.tables.items()
+            }
         write_layout(layout, output)
     manifest = write_manifest(
         store_directory,
@@ -46,6 +50,7 @@ def create_store(
         options.limits_row_codes,
         output.table_ranges,
         options.threads,
+        event_counts,
     )
     try:
         if not output.has_written(path):
