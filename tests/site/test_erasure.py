@@ -51,6 +51,25 @@ def test_retirement_erases_a_partial_upload_and_an_unknown_store_is_named(networ
     assert run_erasure(network).returncode == 0
 
 
+def test_erasure_names_a_retired_store_that_no_replica_uses(network, tmp_path):
+    site_directory = network.directory / SITE
+    with StewardClient(site_directory) as client:
+        (store,) = ages.list_stores(network, client.replica_names[0])
+    steward_directory = tmp_path / "steward"
+    shutil.copytree(site_directory, steward_directory, ignore=shutil.ignore_patterns("data"))
+    copies = [
+        shutil.copytree(store, directory / "site-01-r4" / "data" / "stores" / store.name)
+        for directory in (site_directory, steward_directory)
+    ]
+    ages.publish_rows(network, SITE, "s2", 11)
+    steward.retire_snapshot(site_directory, "people", "s1")
+    for copy in copies:
+        result = run_command("site", "erasure", steward_directory, check=False)
+        assert result.returncode == 1 and str(copy) in result.stdout
+        shutil.rmtree(copy)
+    run_command("site", "erasure", steward_directory)
+
+
 def test_erasure_deletes_the_builds_of_this_machine_and_names_those_of_another(network, tmp_path):
     old_build, recorded_build = network.directory / SITE / ".publish-a", tmp_path / ".publish-b"
     for path in (old_build, recorded_build):

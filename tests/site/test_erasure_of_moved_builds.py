@@ -16,7 +16,7 @@ from stickystats.steward.erasure import erase_retired_rows
 def client():
     """Its one replica keeps `builds`, and misses each deletion while `is_down`."""
     client = create_autospec(StewardClient, instance=True)
-    client.builds, client.is_down = set(), False
+    client.builds, client.is_down, client.replica_names = set(), False, []
 
     def call_replicas(request, timeout_s):
         if client.is_down:

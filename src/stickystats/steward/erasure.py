@@ -5,8 +5,9 @@ from collections.abc import Collection
 from pathlib import Path
 
 from stickystats.runtime.net.rpc import RpcError
-from stickystats.site.server.methods import Build, EraseRetiredStores, ListBuilds
+from stickystats.site.server.methods import Build, EraseRetiredStores, ListBuilds, ListRetiredCopies
 from stickystats.site.server.storage.builds import UNKNOWN_BUILDS, list_local_builds
+from stickystats.site.server.storage.row_copies import list_row_copies
 from stickystats.steward.builds import erase_build, forget_build
 from stickystats.steward.client import StewardClient
 
@@ -28,6 +29,8 @@ def erase_retired_rows(
             builds.update(client.call_replica(name, ListBuilds()))
         except RpcError as error:
             failures[name] = str(error)
+    if not failures:  # Otherwise the search would repeat them.
+        failures = _find_unused_copies(client, site_directory)
     local_builds = {build for build in builds if build.machine == socket.gethostname()}
     erased_names = set()
     for build in sorted(local_builds):
@@ -60,6 +63,30 @@ def erase_retired_rows(
                 f"pass --erased-machine {build.machine}"
             )
     return failures
+
+
+def _find_unused_copies(client: StewardClient, site_directory: Path) -> dict[str, str]:
+    """Each replica has erased its own directory, so only the others are reported."""
+    failures, candidates = {}, []
+    try:
+        candidates = list_row_copies(site_directory)
+    except OSError as error:
+        failures[str(site_directory)] = f"cannot search it: {error}"
+    used_directories, copies = set(), set()
+    for name in client.replica_names:
+        try:
+            data_directory, reported_copies = client.call_replica(
+                name, ListRetiredCopies(candidates)
+            )
+        except RpcError as error:
+            return failures | {name: str(error)}
+        used_directories.add(data_directory)
+        copies.update(reported_copies)
+    return failures | {
+        _format_location(copy): "no replica uses this copy, and its snapshot is not live; delete it"
+        for copy in sorted(copies)
+        if Build(copy.machine, str(Path(copy.path).parents[1])) not in used_directories
+    }
 
 
 def _format_location(build: Build) -> str:

@@ -224,6 +224,15 @@ class EraseRetiredStores(Request[None], frozen=True):
     """Erase the retired stores and uploads, and fail unless no copy of their rows can remain."""
 
 
+class ListRetiredCopies(Request[tuple[Build, list[Build]]], frozen=True):
+    """Return the replica's data directory, and the stores and uploads that can hold retired rows.
+
+    The replica searches its own copy of the site's directory, and adds those of `candidates`.
+    """
+
+    candidates: list[Build]
+
+
 async def call_method(channel: Channel, request: Request[ResponseT], timeout_s: float) -> ResponseT:
     request_type: Any = type(request)
     payload = await channel(request_type.__name__, encode(request), timeout_s)

@@ -6,7 +6,10 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
+from stickystats.filesystem.presence import is_present
+from stickystats.runtime.config import GROUP_CONFIG_NAME
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey, list_store_keys
@@ -14,6 +17,7 @@ from stickystats.site.server import methods
 from stickystats.site.server.methods import Channel, poll_replicas, register_method
 from stickystats.site.server.replica import READ_TIMEOUT_S, SiteReplica, wait_for_callback
 from stickystats.site.server.steward.history_server import ROLLBACK_MESSAGE
+from stickystats.site.server.storage.row_copies import list_row_copies, locate_directory
 from stickystats.site.server.storage.stores import StoreDirectory
 from stickystats.site.server.storage.uploads import UploadReceiver
 
@@ -46,6 +50,7 @@ class StoreEraser:
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, methods.EraseRetiredStores, self._confirm_erasure)
+        register_method(transport, methods.ListRetiredCopies, self._list_retired_copies)
         register_method(transport, methods.IsLedgerComplete, self._is_ledger_complete)
 
     async def erase_stores(self) -> None:
@@ -116,25 +121,41 @@ class StoreEraser:
         await self._replica.wait_for_read_index()
         await self._erase_retired_stores()
         await self._wait_for_complete_ledger()
-        if not (retired_snapshots := self._list_snapshots(is_retired=True)):
+        if not self._list_snapshots(is_retired=True):
             return
         paths = await asyncio.to_thread(self._stores.list_row_directories)
-        names = {path.name for path in paths} - self._get_bound_names()
-        datasets, bound_keys = (
-            {dataset for dataset, _ in retired_snapshots},
-            self._list_bound_keys(),
-        )
-        names -= self._uploads.get_directory_names(
-            lambda key: key.dataset not in datasets or key in bound_keys
-        )
-        live_snapshots = self._list_snapshots(is_retired=False)
-        names -= await asyncio.to_thread(self._stores.match_stores, names, live_snapshots, False)
-        if names:
+        if names := await self._select_unknown_names({path.name for path in paths}):
             raise RpcError(
                 f"the rows in {', '.join(str(path) for path in paths if path.name in names)} "
                 "belong to no live snapshot; they are deleted after an hour without a "
                 "publication, and can be deleted now if no `site publish` is running"
             )
+
+    async def _list_retired_copies(
+        self, request: methods.ListRetiredCopies
+    ) -> tuple[methods.Build, list[methods.Build]]:
+        data_directory = self._stores.data_directory
+        location = await asyncio.to_thread(locate_directory, data_directory)
+        if not self._list_snapshots(is_retired=True):
+            return location, []
+        copies, site_directory = list(request.candidates), data_directory.parent.parent
+        try:
+            if await asyncio.to_thread(is_present, site_directory / GROUP_CONFIG_NAME):
+                copies += await asyncio.to_thread(list_row_copies, site_directory)
+        except OSError as error:
+            raise RpcError(f"cannot search {site_directory}: {error}") from error
+        names = await self._select_unknown_names({Path(copy.path).name for copy in copies})
+        return location, [copy for copy in copies if Path(copy.path).name in names]
+
+    async def _select_unknown_names(self, names: set[str]) -> set[str]:
+        """Omit the stores of live snapshots, and the uploads that can hold no retired rows."""
+        datasets = {dataset for dataset, _ in self._list_snapshots(is_retired=True)}
+        names, bound_keys = names - self._get_bound_names(), self._list_bound_keys()
+        names -= self._uploads.get_directory_names(
+            lambda key: key.dataset not in datasets or key in bound_keys
+        )
+        snapshots = self._list_snapshots(is_retired=False)
+        return names - await asyncio.to_thread(self._stores.match_stores, names, snapshots, False)
 
     async def _wait_for_complete_ledger(self) -> None:
         """Return once the applied state is current and lost nothing; else raise RpcError."""

@@ -98,6 +98,7 @@ class StoreDirectory:
     def __init__(self, data_directory: Path, memory_limit_bytes: int = sys.maxsize) -> None:
         self.table_cache = TableCache(memory_limit_bytes)
         self.vocabularies = VocabularyDirectory(data_directory)
+        self.data_directory = data_directory
         self._stores_directory = data_directory / "stores"
         self._uploads_directory = data_directory / "uploads"
         self._entries: dict[str, _Entry] = {}
