@@ -180,11 +180,14 @@ def test_steps_with_values_counts_and_patient_fields(page, network):
     step.get_by_label("From day").fill("400")
     step.get_by_label("To day").fill("-400")
     get_button(step, "Limit by a value").click()
-    expect(page.locator(".reading")).to_contain_text("Step 1, Criterion 1, Value limit 1: Fill in")
+    expect(page.locator(".reading")).to_contain_text("Step 1, Criterion 1: The window starts")
+    expect(step.get_by_label("Lower limit")).to_have_accessible_description(re.compile("Fill in"))
     step.get_by_label("Lower limit").fill("6,5")
-    expect(step.get_by_role("alert")).to_contain_text("without commas")
+    expect(step.get_by_role("alert")).to_contain_text(["The window starts", "without commas"])
     step.get_by_label("Lower limit").fill("6.5")
-    expect(step.get_by_role("alert")).to_contain_text("The window starts on day 400")
+    expect(step.get_by_role("alert")).to_have_text(
+        ["The window starts on day 400, after its end, -400."]
+    )
     expect(get_button(page, "Count: Run")).to_be_disabled()
     step.get_by_label("Lower comparison").select_option("More than")
     step.get_by_label("From day").fill("-400")

@@ -56,6 +56,22 @@ def test_steps_include_or_exclude_and_state_what_happens_to_nulls(page, network)
     assert remainders == [*starts[1:], int(records[-1]["estimate"])]
 
 
+def test_step_with_several_columns_says_what_decides_for_a_missing_value(page, network):
+    sign_in(page, network.url, network.token)
+    page.get_by_label("Kind").select_option("histogram")
+    page.get_by_label("Group by").select_option(label="Attrition steps")
+    rows, exception = "the rows with no value of ward", "except those that its conditions on age"
+    for action, operator, expected in (
+        ("include", "OR", f"removes {rows}, {exception} keep."),
+        ("include", "AND", f"removes {rows}."),
+        ("exclude", "OR", f"keeps {rows}, {exception} remove."),
+        ("exclude", "AND", f"keeps {rows}."),
+    ):
+        page.get_by_label("Step 1", exact=True).select_option(action)
+        page.get_by_label("Condition 1").fill(f"ward = 'east' {operator} age > 90")
+        expect(page.locator(".forecast")).to_contain_text(f"Step 1 {expected}")
+
+
 def test_bins_are_shown_and_rows_outside_the_edges_are_stated(page, network):
     sign_in(page, network.url, network.token)
     page.get_by_label("Kind").select_option("histogram")

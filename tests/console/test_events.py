@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from stickystats.client.release import Release
-from tests.support.browser import download_csv, get_button, sign_in
+from tests.support.browser import download_csv, download_file, get_button, sign_in
 from tests.support.events.exports import SCHEMA_TEXT, write_export
 from tests.support.network import start_network
 
@@ -91,12 +91,56 @@ def test_release_with_events_opens_as_the_same_request(page, network):
     page.reload()
     expect(page.locator(".forecast").last).to_contain_text("condition1 = exists(periods)")
     definition.fill("exists(drugs)")
-    expect(page.get_by_role("alert")).to_contain_text(
-        "define.condition1: at position 8: unknown name 'drugs'"
+    expect(definition).to_have_accessible_description(
+        re.compile("At position 8: unknown name 'drugs'")
     )
     definition.fill(text)
     get_button(page, "Open release").click()
     expect(page).to_have_url(f"{network.url}/#/releases/{release_id}")
+
+
+def test_edited_release_keeps_the_names_of_the_form(page, network):
+    define = {"high": "exists(labs x WHERE x.value > 7)", "tested": "count(labs) > 0"}
+    axes = [{"column": name} for name in define]
+    statistic = {"kind": "histogram", "by": axes, "rho": "0.04"}
+    open_release(page, network, [statistic], define=define)
+    get_button(page, "Edit as new request").click()
+    # Digests decide the generated names, so one of these two orders is not the document's.
+    texts = ["count(labs) > 1", "count(periods) > 5"]
+    for ordered_texts in (texts, texts[::-1]):
+        legend = [f"condition{number} = {text}" for number, text in enumerate(ordered_texts, 1)]
+        for line in legend:
+            name, text = line.split(" = ")
+            page.get_by_label(name, exact=True).fill(text)
+        page.get_by_label("Accuracy").select_option("margin")
+        page.get_by_label("Value", exact=True).fill("30")
+        expect(page.locator(".forecast")).to_contain_text("; ".join(legend))
+        page.get_by_role("button", name=re.compile("^(Release|Open release)$")).click()
+        expect(page.get_by_text("1 signature verified")).to_be_visible()
+        page.reload()
+        expect(page.locator(".legend")).to_have_text("\n".join(legend))
+        release_id = page.evaluate("location.hash").rpartition("/")[2]
+        (result,) = Release(network.get_release(release_id).body).statistics
+        meanings = {name: "periods" in line for line in result.legend for name in line.split()[:1]}
+        expected_titles = [
+            next(line.split()[0] for line in legend if ("periods" in line) == meanings[name])
+            for name in result.axis_names
+        ]
+        expect(page.locator(".cells th")).to_contain_text(expected_titles)
+        rows = download_csv(page)
+        assert (list(rows[0])[:2], rows[0]["definitions"]) == (expected_titles, "; ".join(legend))
+        assert legend[0].replace(">", "&gt;") in re.sub(
+            "</text><text[^>]*>", " ", download_file(page, "Download SVG").read_text()
+        )
+        page.get_by_role("link", name="Catalogue").click()
+        entry = page.locator(f"a.entry[href$='{release_id}']")
+        expect(entry).to_contain_text("; ".join(legend))
+        entry.click()
+        page.evaluate(
+            "Object.keys(sessionStorage).filter((key) => /draft/.test(key)).forEach((key) => delete sessionStorage[key])"
+        )
+        get_button(page, "Edit as new request").click()
+        expect(page.get_by_label("condition1", exact=True)).to_have_value(ordered_texts[0])
 
 
 def test_repeated_failure_to_edit_shows_one_error(page, network):

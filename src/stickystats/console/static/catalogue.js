@@ -2,6 +2,7 @@
 
 import { waitForDelay, waitForJson } from "./api/calls.js";
 import { renderCohortLinks, searchItems } from "./cohort/library.js";
+import { createSummary, loadWording } from "./release/own-names.js";
 import { rewordMessage, splitLocation } from "./request/messages.js";
 import {
   createBadge,
@@ -86,10 +87,12 @@ class CatalogueSearch {
   }
 }
 
-function renderEntry(release, datasets) {
+function renderEntry(release, datasets, caller) {
   const isCurrent = datasets.some(({ snapshot }) => snapshot === release.snapshot);
   const hiddenCount = release.statistics.length - MAX_LISTED_STATISTICS;
-  const descriptions = release.statistics
+  const wording = loadWording(caller.name, release.id);
+  const summaries = wording?.statistics.map((item) => createSummary(wording, item));
+  const descriptions = (summaries ?? release.statistics)
     .slice(0, MAX_LISTED_STATISTICS)
     .map(({ description }) => createElement("code", {}, description));
   if (hiddenCount > 0) descriptions.push(createHint(`and ${hiddenCount} more`));
@@ -117,7 +120,7 @@ function renderCohorts(cohorts) {
   );
 }
 
-export function showCatalogue(container, { datasets, signal: pageSignal }) {
+export function showCatalogue(container, { caller, datasets, signal: pageSignal }) {
   const oninput = () => startSearch(SEARCH_DELAY_MS);
   const placeholder = "Filter, release id, cohort title or words";
   const text = createInput({ type: "search", maxlength: 2000, placeholder, oninput });
@@ -131,7 +134,7 @@ export function showCatalogue(container, { datasets, signal: pageSignal }) {
   let search = null;
 
   function appendEntries(releases) {
-    list.append(...releases.map((release) => renderEntry(release, datasets)));
+    list.append(...releases.map((release) => renderEntry(release, datasets, caller)));
   }
 
   function showCount() {

@@ -56,6 +56,7 @@ class Forecast(msgspec.Struct, frozen=True):
     margin: int | float | None
     site_margin: int | float | None
     warnings: list[StatisticWarning]
+    axis_indexes: tuple[int, ...] = ()
 
 
 def _shorten_description(readable: Statistic, legend: list[str]) -> str:
@@ -158,7 +159,8 @@ def forecast_request(request: CanonicalRequest, site_count: int, schema: bytes) 
             forecast.warnings.append(StatisticWarning("exact_code", detail))
     # Code sets belong to the whole request, so their warnings appear once.
     forecasts[0].warnings.extend(dict.fromkeys(iterate_set_warnings(request.set_warnings)))
-    return forecasts
+    pairs = zip(forecasts, request.axis_indexes, strict=True)
+    return [msgspec.structs.replace(item, axis_indexes=indexes) for item, indexes in pairs]
 
 
 def forecast_binding_error(

@@ -4,6 +4,7 @@
 // cannot leave another design's numbers on display.
 
 import { callApi, retryCall, waitForJson } from "../api/calls.js";
+import { saveWording } from "../release/own-names.js";
 import { describeRefusal, describeRemainingCount, getShares, renderNote } from "../request/estimate.js";
 import { formatSentence } from "../request/messages.js";
 import { fetchEstimate, Submission } from "../request/submission.js";
@@ -113,7 +114,8 @@ export class AnalysisView {
     this.#setButton(Number(cost) ? `Run for ${unit} ${cost}` : "Run for free", !refusals.length);
     const createOffer = ([field, buttonText, notice]) => {
       const showAnswer = async () => {
-        const tables = await this.#fetchTables(current, estimate[field].id).catch(createError);
+        const { id } = estimate[field];
+        const tables = await this.#fetchTables(current, id, estimate).catch(createError);
         if (current.signal.aborted) return;
         setChildren(this.#result, renderNote(notice), tables);
         this.#result.focus();
@@ -129,7 +131,8 @@ export class AnalysisView {
     );
   }
 
-  async #fetchTables({ design, signal }, releaseId) {
+  async #fetchTables({ design, request, signal }, releaseId, estimate) {
+    saveWording(this.#owner.getContext().caller.name, releaseId, request, estimate);
     const options = { method: "POST", body: { design, analysis: this.#name }, signal };
     const { tables } = await waitForJson(`/v1/releases/${releaseId}/cohort-tables`, options);
     const link = createReleaseLink(releaseId, `release ${formatId(releaseId)}`);
@@ -138,7 +141,7 @@ export class AnalysisView {
   }
 
   async #showTables(current, estimate) {
-    const tables = await this.#fetchTables(current, estimate.id);
+    const tables = await this.#fetchTables(current, estimate.id, estimate);
     const hasFocus = this.element.contains(document.activeElement);
     current.estimate = estimate;
     setChildren(this.#result, tables);
@@ -165,7 +168,7 @@ export class AnalysisView {
       });
       if (releaseId) {
         await this.#waitForRelease(releaseId, signal);
-        await this.#showTables(current, { id: releaseId, saved: true });
+        await this.#showTables(current, { ...estimate, id: releaseId, saved: true });
       }
     } catch (error) {
       notice ??= createError(error);

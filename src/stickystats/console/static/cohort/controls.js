@@ -3,7 +3,7 @@
 // Every editor is {element, read(path)}. `read` never throws, so an unfinished design is a draft
 // too. `path` is the location that the API's errors use, such as "groups[0]: criteria[1]".
 
-import { createButton, createElement } from "../ui/dom.js";
+import { createButton, createElement, setChildren } from "../ui/dom.js";
 import { createInput, createSelect } from "../ui/fields.js";
 import { formatNumber } from "../ui/format.js";
 
@@ -22,22 +22,43 @@ export function createChoice(options, value, oninput) {
   return select;
 }
 
-/** `readValue()` returns a number, undefined for an empty field, or else the invalid text. */
+/**
+ * `readValue()` returns a valid number, undefined for an empty optional field, or else the text as
+ * typed, which a draft keeps and the API refuses.
+ */
 export function createIntegerInput(value, { minimum, maximum, isRequired, placeholder }) {
   const input = createInput({ value, placeholder, inputmode: "numeric", class: "short" });
+  const range = `${formatNumber(minimum)} to ${formatNumber(maximum)}`;
   input.readValue = () => {
     const text = input.value.trim();
-    return /^-?\d+$/.test(text) ? Number(text) : text || undefined;
+    if (!text && !isRequired) return undefined;
+    const number = /^-?\d+$/.test(text) ? Number(text) : NaN;
+    return number >= minimum && number <= maximum ? number : input.value;
   };
-  input.findProblem = () => {
-    const number = input.readValue();
-    if (number === undefined ? !isRequired : Number.isInteger(number)) {
-      if (!(number < minimum || number > maximum)) return null;
-    }
-    const range = `${formatNumber(minimum)} to ${formatNumber(maximum)}`;
-    return { message: `Enter a whole number from ${range}, without commas.` };
-  };
+  input.findProblem = () =>
+    typeof input.readValue() === "string" && {
+      message: `Enter a whole number from ${range}, without commas.`,
+    };
   return input;
+}
+
+/** `findMessage()` returns a text or false. An earlier check of `input` takes precedence. */
+export function addCheck(input, findMessage, isIncomplete = false) {
+  const findOwnProblem = input.findProblem;
+  input.findProblem = () => {
+    const [problem, message] = [findOwnProblem(), findMessage()];
+    return problem || (message && { message, isIncomplete });
+  };
+}
+
+/** Returns `showEditor(key)`, which keeps each key's editor with all that was typed in it. */
+export function createEditorSwitch(container, createEditor) {
+  const editors = new Map();
+  return (key) => {
+    if (!editors.has(key)) editors.set(key, createEditor(key));
+    setChildren(container, editors.get(key).element);
+    return editors.get(key);
+  };
 }
 
 export function createCheckbox(text, isChecked, attributes = {}) {
@@ -45,12 +66,12 @@ export function createCheckbox(text, isChecked, attributes = {}) {
   return { input, element: createElement("label.check", {}, input, text) };
 }
 
-/** Returns the first {control, message, isIncomplete} among the visible controls, or undefined. */
-export function findProblem(container) {
-  for (const control of container.querySelectorAll("input")) {
+/** Returns {control, message, isIncomplete} for each visible control that has a problem. */
+export function listProblems(container) {
+  return [...container.querySelectorAll("input")].flatMap((control) => {
     const problem = !control.closest("[hidden]") && control.findProblem?.();
-    if (problem) return { control, ...problem };
-  }
+    return problem ? { control, ...problem } : [];
+  });
 }
 
 /**

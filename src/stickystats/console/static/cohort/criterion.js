@@ -2,7 +2,13 @@
 
 import { createElement, createHint, setChildren } from "../ui/dom.js";
 import { createField } from "../ui/fields.js";
-import { createChoice, createIntegerInput, MAX_DAYS } from "./controls.js";
+import {
+  addCheck,
+  createChoice,
+  createEditorSwitch,
+  createIntegerInput,
+  MAX_DAYS,
+} from "./controls.js";
 import { createFilterEditor, createRangeFields, createSelectionEditor } from "./selection.js";
 
 const MAX_AGE = 200;
@@ -22,7 +28,7 @@ const OPERATORS = [
   ["at_most", "At most"],
 ];
 
-/** Returns the key of WINDOWS and the days that give these bounds, or else "custom". */
+/** Returns the fields that give these bounds: `key`, of WINDOWS or "custom", and its days. */
 function findWindow(fromDay, toDay) {
   for (const days of [undefined, -fromDay, toDay].filter((item) => item === undefined || item > 0)) {
     for (const [key, [, getBounds]] of Object.entries(WINDOWS)) {
@@ -30,41 +36,61 @@ function findWindow(fromDay, toDay) {
       if (start === fromDay && end === toDay) return { key, days };
     }
   }
-  return { key: "custom" };
+  return { key: "custom", bounds: [fromDay, toDay] };
 }
 
-function createWindowEditor({ from_day, to_day }) {
-  const bounds = [from_day ?? undefined, to_day ?? undefined];
-  const { key, days } = findWindow(...bounds);
+/** Invalid text has no bounds. It is read as `invalid_window`, which no design can have. */
+function createWindowEditor({ from_day, to_day, invalid_window }) {
+  const { key, days, bounds = [] } =
+    invalid_window ?? findWindow(from_day ?? undefined, to_day ?? undefined);
   const options = Object.entries(WINDOWS).map(([value, [text]]) => [value, text]);
-  const select = createChoice([...options, ["custom", "Between two days"]], key, showFields);
+  const select = createChoice([...options, ["custom", "Between two days"]], key, changeWindow);
   const limits = { minimum: 1, maximum: MAX_DAYS, placeholder: "No limit" };
   const daysInput = createIntegerInput(days, limits);
-  const boundInputs = bounds.map((day) =>
-    createIntegerInput(key === "custom" && day, { ...limits, minimum: -MAX_DAYS }),
+  const boundInputs = [0, 1].map((index) =>
+    createIntegerInput(bounds[index], { ...limits, minimum: -MAX_DAYS }),
   );
+  const readBounds = () => boundInputs.map((input) => input.readValue());
+  addCheck(boundInputs[1], () => {
+    const [start, end] = readBounds();
+    const isReversed = typeof start === "number" && start > end;
+    return isReversed && `The window starts on day ${start}, after its end, ${end}.`;
+  });
   const daysField = createField("Within days", daysInput);
   const customFields = [
     createField("From day", boundInputs[0]),
     createField("To day", boundInputs[1]),
     createElement("p.hint.full", {}, "Day 0 is the day of entry, and -30 is 30 days before it."),
   ];
+  let previousKey = key;
+  let hasOwnBounds = key === "custom";
+  for (const input of boundInputs) input.addEventListener("input", () => (hasOwnBounds = true));
 
   function showFields() {
     daysField.hidden = ["on", "any", "custom"].includes(select.value);
     for (const field of customFields) field.hidden = select.value !== "custom";
   }
 
+  function changeWindow() {
+    // Arrow keys reach "custom" through "any", which has no days to carry over.
+    if (select.value === "custom" && !hasOwnBounds && !daysInput.findProblem()) {
+      const previousBounds = WINDOWS[previousKey][1](daysInput.readValue());
+      boundInputs.forEach((input, index) => (input.value = previousBounds[index] ?? ""));
+    }
+    if (!["any", "custom"].includes(select.value)) previousKey = select.value;
+    showFields();
+  }
+
+  function readWindow() {
+    const fields = { key: select.value, days: daysInput.readValue(), bounds: readBounds() };
+    const shownInputs = [daysInput, ...boundInputs].filter((input) => !input.parentElement.hidden);
+    if (shownInputs.some((input) => input.findProblem())) return { invalid_window: fields };
+    const [from_day, to_day] = WINDOWS[fields.key]?.[1](fields.days) ?? fields.bounds;
+    return { from_day, to_day };
+  }
+
   showFields();
-  return {
-    element: [createField("When", select), daysField, customFields],
-    read: () => {
-      const [from_day, to_day] =
-        WINDOWS[select.value]?.[1](daysInput.readValue()) ??
-        boundInputs.map((input) => input.readValue());
-      return { from_day, to_day };
-    },
-  };
+  return { element: [createField("When", select), daysField, customFields], read: readWindow };
 }
 
 function createEventEditor(scope, criterion) {
@@ -72,6 +98,8 @@ function createEventEditor(scope, criterion) {
   const operator = createChoice(OPERATORS, criterion.operator);
   const limits = { minimum: 0, maximum: MAX_RECORD_COUNT, isRequired: true };
   const count = createIntegerInput(criterion.count ?? 1, limits);
+  const zeroMessage = "Every patient has at least 0 records. Enter 1 or more.";
+  addCheck(count, () => operator.value === "at_least" && count.readValue() === 0 && zeroMessage);
   const countFields = [createField("How many", operator), createField("Records", count)];
   const selection = createSelectionEditor(scope, criterion, {
     label: "Search for a diagnosis, drug or other concept",
@@ -137,18 +165,13 @@ export function createCriterionEditor(scope, criterion, eventDefaults) {
   const options = Object.entries(KINDS)
     .filter(([kind]) => kind !== "age" || hasAge || criterion.kind === "age")
     .map(([kind, [text]]) => [kind, text]);
-  const select = createChoice(options, criterion.kind, () =>
-    showEditor(select.value === "event" ? eventDefaults : {}),
-  );
+  const select = createChoice(options, criterion.kind, () => (editor = showEditor(select.value)));
   const content = createElement("div");
-  let editor;
-
-  function showEditor(fields) {
-    editor = KINDS[select.value][1](scope, fields);
-    setChildren(content, editor.element);
-  }
-
-  showEditor(criterion.kind ? criterion : eventDefaults);
+  const showEditor = createEditorSwitch(content, (kind) => {
+    const defaults = kind === "event" ? eventDefaults : {};
+    return KINDS[kind][1](scope, kind === criterion.kind ? criterion : defaults);
+  });
+  let editor = showEditor(select.value);
   const row = createElement("div.row", {}, createField("Based on", select));
   return {
     element: createElement("div.stack.editor", {}, row, content),

@@ -12,9 +12,10 @@ import {
   setChildren,
 } from "../ui/dom.js";
 import { clearFieldErrors, createField, createInput, showFieldError } from "../ui/fields.js";
+import { formatCount } from "../ui/format.js";
 import { renderSiteNotice } from "../ui/sites.js";
 import { ANALYSES, AnalysisView } from "./analysis.js";
-import { createChoice, createIntegerInput, findProblem } from "./controls.js";
+import { createChoice, createIntegerInput, listProblems } from "./controls.js";
 import { createDesignEditor } from "./design.js";
 
 const PLAN_DELAY_MS = 250;
@@ -89,7 +90,7 @@ export class CohortEditor {
 
   /** Returns what makes the design's form incomplete or invalid, or undefined. */
   describeProblem() {
-    const problem = findProblem(this.element.firstChild);
+    const [problem] = listProblems(this.element.firstChild);
     return problem && formatProblem(problem);
   }
 
@@ -164,8 +165,8 @@ export class CohortEditor {
     try {
       await waitForDelay(delayMs, signal);
       const { design, margin, output } = this.readDraft();
-      const problem = findProblem(this.element);
-      if (problem) return this.#showProblem(problem);
+      const problems = listProblems(this.element);
+      if (problems.length) return this.#showProblems(problems);
       const { name, snapshot, unavailable_reason } = this.#context.dataset;
       const options = { method: "POST", body: { design, margin }, signal };
       const plan = await waitForJson(`/v1/datasets/${name}/cohort-plans`, options);
@@ -181,7 +182,7 @@ export class CohortEditor {
         view.setRequest(design, request, signal);
       }
     } catch (error) {
-      if (!signal.aborted) this.#showProblem(this.#locateError(error));
+      if (!signal.aborted) this.#showProblems([this.#locateError(error)]);
     }
   }
 
@@ -209,11 +210,16 @@ export class CohortEditor {
   }
 
   /** `group` is the part of the form that the API's error names, if any. */
-  #showProblem({ group, control, message, isIncomplete }) {
+  #showProblems(problems) {
     this.#clearProblem();
-    if (group) group.append(createElement("p.field-error", { role: "alert" }, message));
-    else if (control && !isIncomplete) showFieldError({ control, message });
-    const text = formatProblem({ control, message });
+    for (const { group, control, message, isIncomplete } of problems.toReversed()) {
+      if (group) group.append(createElement("p.field-error", { role: "alert" }, message));
+      else if (control) showFieldError({ control, message: formatSentence(message), isIncomplete });
+    }
+    const { control, message, isIncomplete } = problems[0];
+    const otherCount = problems.length - 1;
+    const others = otherCount ? ` See ${formatCount(otherCount, "other marked field")} too.` : "";
+    const text = formatProblem({ control, message }) + others;
     for (const container of [this.#reading, this.#blocker]) {
       const button = control && createButton("Go there", () => control.focus(), "quiet");
       const tone = isIncomplete ? "neutral" : "bad";

@@ -4,7 +4,15 @@ import { createElement, createHint, setChildren } from "../ui/dom.js";
 import { createField, createInput } from "../ui/fields.js";
 import { CodeSetEditor } from "./code-set.js";
 import { findCodeColumn } from "./concepts.js";
-import { createCheckbox, createChoice, createEditorList, formatName, MAX_ITEMS } from "./controls.js";
+import {
+  addCheck,
+  createCheckbox,
+  createChoice,
+  createEditorList,
+  createEditorSwitch,
+  formatName,
+  MAX_ITEMS,
+} from "./controls.js";
 
 const NUMBER_PATTERN = /^-?\d+(\.\d+)?$/;
 // For the lower and the upper limit: the inclusive comparison, and the strict one.
@@ -21,10 +29,14 @@ const BOUND_TEXTS = {
 
 /** Returns the fields of a range. At least one of `inputs` needs a value. */
 export function createRangeFields(inputs, labels = ["At least", "At most"]) {
-  const findOwnProblem = inputs[0].findProblem;
   const isEmpty = () => inputs.every((input) => !input.value.trim());
-  const message = `Fill in “${labels[0]}”, “${labels[1]}” or both`;
-  inputs[0].findProblem = () => findOwnProblem() || (isEmpty() && { message, isIncomplete: true });
+  addCheck(inputs[0], () => isEmpty() && `Fill in “${labels[0]}”, “${labels[1]}” or both`, true);
+  addCheck(inputs[1], () => {
+    const [low, high] = inputs.map((input) => input.value.trim());
+    const isReversed = NUMBER_PATTERN.test(low) ? Number(low) > Number(high) : low > high;
+    const isComparable = low && high && !inputs[0].findProblem();
+    return isComparable && isReversed && `The minimum, ${low}, exceeds the maximum, ${high}.`;
+  });
   return inputs.map((input, index) => createField(labels[index], input));
 }
 
@@ -34,8 +46,9 @@ function createBoundInput({ type }, value) {
   const message = isDate
     ? "Enter a date as YYYY-MM-DD, such as 2020-01-31."
     : "Enter a number without commas, such as 7 or 6.5.";
-  const pattern = isDate ? /^\d{4}-\d\d-\d\d$/ : NUMBER_PATTERN;
-  input.findProblem = () => input.value.trim() && !pattern.test(input.value.trim()) && { message };
+  const isValid = (text) =>
+    isDate ? new Date(text).toJSON()?.slice(0, 10) === text : NUMBER_PATTERN.test(text);
+  input.findProblem = () => input.value.trim() && !isValid(input.value.trim()) && { message };
   return input;
 }
 
@@ -87,16 +100,14 @@ export function createFilterEditor(scope, columns, filter) {
   const getTitle = (name) => formatName(name) + (name === "start" || name === "end" ? " date" : "");
   const options = [...names].map((name) => [name, getTitle(name)]);
   const defaultName = names.has("value") ? "value" : undefined;
-  const select = createChoice(options, filter.column ?? defaultName, () => showValues({}));
+  const select = createChoice(options, filter.column ?? defaultName, () => {
+    editor = showEditor(select.value);
+  });
   const values = createElement("div.contents");
-  let editor;
-
-  function showValues(fields) {
-    editor = createValueEditor(scope, columns[select.value] ?? {}, fields);
-    setChildren(values, editor.element);
-  }
-
-  showValues(filter);
+  const showEditor = createEditorSwitch(values, (name) =>
+    createValueEditor(scope, columns[name] ?? {}, name === filter.column ? filter : {}),
+  );
+  let editor = showEditor(select.value);
   return {
     element: createElement("div.row", {}, createField("Field", select), values),
     read: () => ({ column: select.value, ...editor.read() }),

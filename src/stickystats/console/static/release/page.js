@@ -22,6 +22,7 @@ import { createAttritionCsv, hasAttrition } from "./attrition.js";
 import { createCsv } from "./csv.js";
 import { parseDocument, POOLED_FORMAT } from "./document.js";
 import { getDerivedNames, nameDerivedColumns, removeLegend, renderLegend } from "./names.js";
+import { applyWording, createSummary, getOwnNames, loadWording, matchStatistics } from "./own-names.js";
 import { findReleaseId, waitForDocument } from "./pending.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { createRefinement } from "./refinement.js";
@@ -31,9 +32,25 @@ import { verifyDocument } from "./verification.js";
 
 const REFUSED_STATUS = 409;
 
-function renderResult(release, index, summary, names, { dataset, signal }) {
+/** Returns {result, names, summary} per statistic, in the analyst's own wording if it is known. */
+function nameStatistics({ id, statistics }, summaries, caller) {
+  const wording = loadWording(caller.name, id);
+  const matches = matchStatistics(wording, statistics);
+  const names = getDerivedNames(statistics);
+  return statistics.map((result, index) =>
+    matches
+      ? {
+          result: applyWording(result, matches[index]),
+          names: getOwnNames(result.definition, matches[index]),
+          summary: createSummary(wording, matches[index]),
+        }
+      : { result: nameDerivedColumns(result, names), names, summary: summaries[index] },
+  );
+}
+
+function renderResult(release, index, { summary, names, ...named }, { dataset, signal }) {
   const { description, title, legend } = summary;
-  const result = { ...nameDerivedColumns(release.statistics[index], names), legend };
+  const result = { ...named.result, legend };
   const { definition } = result;
   const { columns } = dataset.schema;
   const gaps = listEdgeGaps(definition, columns, names);
@@ -86,7 +103,8 @@ async function reopenRelease({ id, dataset }, { caller, signal }) {
     if (!(await showDialog(dialog))) return;
   }
   if (draft?.releaseId !== id) {
-    draft = convertToDraft(await convertToMargins(await fetchSavedRequest(id, signal), signal));
+    const request = await fetchSavedRequest(id, { caller, signal });
+    draft = convertToDraft(await convertToMargins(request, signal));
   }
   saveDraft(caller.name, dataset, { ...draft, releaseId: id });
   location.hash = "#/request";
@@ -159,7 +177,9 @@ export async function showRelease(container, context) {
   const [page, roster] = await Promise.all(paths.map((path) => waitForJson(path, { signal })));
   const [entry] = page.releases;
   context = { ...context, dataset: context.datasets.find(({ name }) => name === entry.dataset) };
-  const heading = renderHeading(release, blob, entry, context);
+  const named = nameStatistics(release, entry.statistics, context.caller);
+  const statistics = named.map(({ summary }) => summary);
+  const heading = renderHeading(release, blob, { ...entry, statistics }, context);
   setChildren(container, heading, createHint("Verifying signatures…"));
   let verdict;
   try {
@@ -173,10 +193,7 @@ export async function showRelease(container, context) {
     const text = "Signatures are not verified: that needs HTTPS and a browser with Ed25519.";
     verdict = createElement("p.notice.warning", {}, text);
   }
-  const names = getDerivedNames(release.statistics);
-  const results = entry.statistics.map((summary, index) =>
-    renderResult(release, index, summary, names, context),
-  );
+  const results = named.map((item, index) => renderResult(release, index, item, context));
   const notices = missingSites
     ? [createElement("p.notice.warning", {}, `Missing sites: ${missingSites}`)]
     : [];

@@ -10,6 +10,7 @@ import { Submission } from "../request/submission.js";
 import { createElement, createHint, setChildren } from "../ui/dom.js";
 import { createField, createForm, createInput, FieldError } from "../ui/fields.js";
 import { showPersistentWarning } from "../ui/warnings.js";
+import { loadWording, saveWording } from "./own-names.js";
 import { fetchSavedRequest, scaleMargins, waitForEstimate } from "./request.js";
 
 const MARGIN_FACTOR = 0.5;
@@ -75,8 +76,14 @@ function renderOffer(releaseId, body, estimate, context) {
 }
 
 async function loadRefinement(releaseId, context) {
-  const request = await fetchSavedRequest(releaseId, context.signal);
-  if (request.estimate.more_precise) return renderPreciseLink(request.estimate);
+  const request = await fetchSavedRequest(releaseId, context);
+  const { more_precise } = request.estimate;
+  if (more_precise) {
+    if (loadWording(context.caller.name, releaseId)) {
+      saveWording(context.caller.name, more_precise.id, request.body, request.estimate);
+    }
+    return renderPreciseLink(request.estimate);
+  }
   const body = scaleMargins(request, MARGIN_FACTOR);
   try {
     return renderOffer(releaseId, body, await waitForEstimate(body, context.signal), context);

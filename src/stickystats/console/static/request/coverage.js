@@ -61,10 +61,18 @@ export function listNullEffects({ kind, by = [], where = true }, columns) {
       .filter((name) => canMatchNull(where, name))
       .map((name) => {
         const rows = `the rows with no value of ${name}`;
-        const isKept = !mustMatchNull(node, name);
-        if (!isKept) removedColumns.add(name);
-        const exception = canMatchNull(node, name) ? ", unless its other conditions match" : "";
-        return { isKept, text: isKept ? `keeps ${rows}${exception}.` : `removes ${rows}.` };
+        if (!canMatchNull(node, name)) return { isKept: true, text: `keeps ${rows}.` };
+        if (mustMatchNull(node, name)) {
+          removedColumns.add(name);
+          return { isKept: false, text: `removes ${rows}.` };
+        }
+        const leaves = getLeaves(node);
+        const isKept = !leaves.some((leaf) => leaf.column === name && includesNull(leaf));
+        const others = new Set(leaves.map(({ column }) => (columns[column] ? column : "events")));
+        others.delete(name);
+        const [verb, opposite] = isKept ? ["keeps", "remove"] : ["removes", "keep"];
+        const exception = `except those that its conditions on ${[...others].join(" and ")} ${opposite}`;
+        return { isKept, text: `${verb} ${rows}, ${exception}.` };
       }),
   );
 }

@@ -1,7 +1,8 @@
 // The definitions of a request that was opened from a release with events.
 
 import { createCard, createElement, createHint } from "../ui/dom.js";
-import { createField, createInput } from "../ui/fields.js";
+import { createField, createInput, FieldError } from "../ui/fields.js";
+import { rewordMessage } from "./messages.js";
 
 /** `events` is that of a draft. `readDraft()` returns it with the edited definitions. */
 export function createDefinitionsForm(events) {
@@ -24,5 +25,11 @@ export function createDefinitionsForm(events) {
     ...events,
     define: Object.fromEntries(inputs.map(([name, input]) => [name, input.value])),
   });
-  return { element, readDraft };
+  /** Returns a FieldError if `error` is the API's and concerns one definition. */
+  const locateError = (error) => {
+    const [, name, cause] = error.message.match(/^define\.(\w+): (.*)/s) ?? [];
+    const input = new Map(inputs).get(name);
+    return input && new FieldError(input, rewordMessage(cause));
+  };
+  return { element, readDraft, locateError };
 }

@@ -2,6 +2,7 @@
 
 import { retryCall, waitForDelay } from "../api/calls.js";
 import { getDerivedNames } from "../release/names.js";
+import { createSummary, createWording, getOwnNames, saveWording } from "../release/own-names.js";
 import { createCard, createElement, createError, createHint, setChildren } from "../ui/dom.js";
 import {
   clearFieldErrors,
@@ -174,21 +175,33 @@ export class RequestEditor {
   #showEstimate(estimate, body) {
     const { columns } = this.#context.dataset.schema;
     clearFieldErrors(this.element);
-    const names = getDerivedNames(estimate.statistics);
-    this.#statistics.forms.forEach((form, index) =>
-      setChildren(
-        form.forecast,
-        renderForecast(estimate.statistics[index], body.statistics[index], names, columns),
-      ),
-    );
+    const generatedNames = getDerivedNames(estimate.statistics);
+    const wording = createWording(body, estimate);
+    this.#statistics.forms.forEach((form, index) => {
+      let [forecast, names] = [estimate.statistics[index], generatedNames];
+      if (wording) {
+        // A generated name can be one that the form defines otherwise.
+        const { description } = createSummary(wording, wording.statistics[index]);
+        forecast = { ...forecast, description };
+        names = getOwnNames(forecast.definition, wording.statistics[index]);
+      }
+      setChildren(form.forecast, renderForecast(forecast, body.statistics[index], names, columns));
+    });
+    for (const answer of [estimate.more_precise, estimate.earlier]) {
+      if (answer && wording) saveWording(this.#context.caller.name, answer.id, body, estimate);
+    }
     const refusals = estimate.refusals.filter(({ detail }) => !/requires a purpose/.test(detail));
     if (refusals.length < estimate.refusals.length) this.#showPurposeError();
     setChildren(this.#summary, renderCost({ ...estimate, refusals }, this.#context));
     this.#setEstimate(estimate, !estimate.refusals.length);
   }
 
+  #locateError(error, skippedControls) {
+    return this.#definitions?.locateError(error) ?? this.#statistics.locateError(error, skippedControls);
+  }
+
   #showError(apiError) {
-    const error = this.#statistics.locateError(apiError);
+    const error = this.#locateError(apiError);
     clearFieldErrors(this.element);
     for (const form of this.#statistics.forms) setChildren(form.forecast);
     if (error instanceof FieldError) {
@@ -216,14 +229,14 @@ export class RequestEditor {
     while (!signal.aborted && error instanceof FieldError && !controls.has(error.control)) {
       showFieldError(error);
       controls.add(error.control);
-      titles.add(error.control.closest(".statistic").querySelector("h2").textContent);
+      titles.add(error.control.closest(".card").querySelector("h2").textContent);
       const fields = `field${controls.size > 1 ? "s" : ""} in ${[...titles].join(", ")}`;
       setChildren(this.#summary, createHint(`Correct the marked ${fields}.`));
       if (controls.size === MAX_SHOWN_ERRORS) return;
       try {
         return await fetchEstimate(this.#readBody(controls), signal);
       } catch (nextError) {
-        if (!signal.aborted) error = this.#statistics.locateError(nextError, controls);
+        if (!signal.aborted) error = this.#locateError(nextError, controls);
       }
     }
   }
@@ -238,7 +251,7 @@ export class RequestEditor {
     try {
       if (this.#submitButton.ariaDisabled !== "true") await this.#runSubmission();
     } catch (error) {
-      if (this.#statistics.locateError(error) instanceof FieldError) this.#showError(error);
+      if (this.#locateError(error) instanceof FieldError) this.#showError(error);
       else setChildren(this.#status, createError(error));
     }
     this.element.querySelector("[aria-invalid]")?.focus();

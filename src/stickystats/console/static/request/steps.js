@@ -10,7 +10,7 @@ const ACTIONS = [
 ];
 const EXPLANATION =
   "Steps apply in order. A missing value meets no comparison, so “Keep only” removes that row, " +
-  "and “Remove” keeps it.";
+  "and “Remove” keeps it, unless another part of the condition decides.";
 
 /** Such a text would escape the parentheses that are put around it, as `a) OR (b` does. */
 function hasUnopenedParenthesis(text) {

@@ -1,6 +1,7 @@
 // Sends one release request. This is the only module that spends budget.
 
 import { callApi, createCallIds, fetchJson, retryCall } from "../api/calls.js";
+import { saveWording } from "../release/own-names.js";
 import { showDialog } from "../ui/dialog.js";
 import { createButton, createElement, createHint, createReleaseLink } from "../ui/dom.js";
 import { describeRefusal, exceedsCost, listConcerns } from "./estimate.js";
@@ -80,6 +81,7 @@ export class Submission {
     // So the request is sent only directly after an answer, which also shows its current cost.
     const estimate = await fetchEstimate(this.#body, signal);
     view.showEstimate(estimate);
+    saveWording(view.getContext().caller.name, estimate.id, this.#body, estimate);
     if (estimate.saved) return estimate.id;
     if (estimate.refusals.length && !this.#sentId) {
       // The next estimate replaces this one on display, and may have no refusal.

@@ -32,19 +32,23 @@ export function createField(label, control, specifier = "div.field") {
   return createElement(specifier, {}, caption, control);
 }
 
-export function showFieldError({ control, message }) {
-  const id = `${control.id}-error`;
-  const notice = createElement("p.field-error", { id, role: "alert" }, message);
+/** A control that `isIncomplete` still lacks a value, which is no alert. */
+export function showFieldError({ control, message, isIncomplete }) {
+  const id = `field-error-${++fieldCount}`;
+  const notice = isIncomplete
+    ? createElement("p.field-prompt", { id }, message)
+    : createElement("p.field-error", { id, role: "alert" }, message);
   (control.closest(".row") ?? control.parentElement).after(notice);
-  control.setAttribute("aria-invalid", "true");
+  control.setAttribute(isIncomplete ? "data-incomplete" : "aria-invalid", "true");
   control.setAttribute("aria-describedby", id);
 }
 
 export function clearFieldErrors(container) {
-  for (const notice of container.querySelectorAll(".field-error")) notice.remove();
-  for (const control of container.querySelectorAll("[aria-invalid]")) {
-    control.removeAttribute("aria-invalid");
-    control.removeAttribute("aria-describedby");
+  for (const notice of container.querySelectorAll(".field-error, .field-prompt")) notice.remove();
+  for (const control of container.querySelectorAll("[aria-invalid], [data-incomplete]")) {
+    for (const name of ["aria-invalid", "data-incomplete", "aria-describedby"]) {
+      control.removeAttribute(name);
+    }
   }
 }
 

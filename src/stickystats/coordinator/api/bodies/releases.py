@@ -28,6 +28,9 @@ class StatisticCost(TypedDict, total=False):
 class StatisticEstimate(StatisticCost):
     definition: Definition
     description: str
+    axis_indexes: Annotated[
+        Sequence[int], describe("The index in the request's `by` of each axis of `definition`.")
+    ]
     cell_count: int
     cost: Amount
     is_charged: Annotated[bool, describe("Whether it is paid for already.")]

@@ -228,6 +228,7 @@ def create_estimate(
             {
                 "definition": msgspec.Raw(definition),
                 "description": forecast.description,
+                "axis_indexes": forecast.axis_indexes,
                 "cell_count": forecast.cell_count,
                 **cast(bodies.StatisticCost, {forecast.unit: forecast.amount}),
                 # A statistic that the request repeats is paid for once.
