@@ -1,12 +1,13 @@
 """The cohort builder keeps what was typed, and marks every mistake at its field."""
 
+import csv
 import re
 
 import pytest
 from playwright.sync_api import expect
 
 from tests.console.cohort_page import add_concept, get_region, open_builder, run_analysis
-from tests.support.browser import get_button
+from tests.support.browser import download_file, get_button
 from tests.support.cohorts import start_clinical_network
 
 INTEGER_ERROR = re.compile("Enter a whole number")
@@ -107,3 +108,28 @@ def test_release_of_an_analysis_has_the_names_of_its_design(page, network):
     get_button(page, "Edit as new request").click()
     expect(page.get_by_label("study_age", exact=True)).to_be_visible()
     expect(get_button(page, "Open release")).to_be_visible()
+
+
+def test_downloads_name_the_cohort_and_the_release(page, network):
+    def download_rows():
+        with download_file(page, "Download CSV").open(newline="", encoding="utf-8-sig") as file:
+            return list(csv.DictReader(file))
+
+    open_builder(page, network)
+    add_concept(page, "diclofenac", "diclofenac")
+    get_button(page, "Add an outcome").click()
+    add_concept(get_region(page, "Outcome"), "metformin", "metformin")
+    run_analysis(page, "Survival curve")
+    link = get_region(page, "Survival curve").get_by_role("link", name="release")
+    release_id = link.get_attribute("href").rpartition("/")[2]
+    first, *others = download_rows()
+    assert first["Cohort"].startswith("Patients enter at their first record of diclofenac")
+    assert first["Release"] == release_id and "record of metformin" in first["Notes"]
+    assert [row["Notes"] for row in others] == [""] * 6
+    get_button(page, "Save").click()
+    page.get_by_role("dialog").get_by_label("Title").fill('=Users, "new"')
+    get_button(page.get_by_role("dialog"), "Save").click()
+    expect(get_region(page, "Saved version")).to_contain_text("users-new@1")
+    assert download_rows()[0]["Cohort"] == """'=Users, "new" (users-new@1)"""
+    image = download_file(page, "Download image").read_text()
+    assert 'Cohort: =Users, "new" (users-new@1)' in image and release_id[:40] in image

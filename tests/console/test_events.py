@@ -137,7 +137,7 @@ def test_edited_release_keeps_the_names_of_the_form(page, network):
         expect(entry).to_contain_text("; ".join(legend))
         entry.click()
         page.evaluate(
-            "Object.keys(sessionStorage).filter((key) => /draft/.test(key)).forEach((key) => delete sessionStorage[key])"
+            "for (const key in sessionStorage) if (/draft/.test(key)) delete sessionStorage[key]"
         )
         get_button(page, "Edit as new request").click()
         expect(page.get_by_label("condition1", exact=True)).to_have_value(ordered_texts[0])

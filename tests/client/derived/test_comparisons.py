@@ -69,7 +69,7 @@ def test_ratio_of_symmetric_intervals_is_fiellers(numerator, denominator):
 
 def test_ratio_has_only_a_lower_bound_if_the_divisor_may_be_zero():
     result = create_result({"kind": "histogram", "by": [SEX], **COST}, [[100, 5, 4]])
-    first, second, third = result.pooled
+    _, second, third = result.pooled
     assert second.low < 0 < second.estimate and third.estimate == 0
     assert result.get_ratio("sex", "female", "male").to_records() == [
         {

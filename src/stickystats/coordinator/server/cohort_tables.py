@@ -194,18 +194,19 @@ def _derive_incidence(study: Study, results: list[Result]) -> list[CohortTable]:
     notes = [
         _SAMPLING_NOTE.format("rates"),
         "The other ranges cover only the noise.",
+        study.outcome_sentence,
         _OUTCOME_NOTE,
     ]
     if not study.comparison_sentence:
         return [CohortTable("Incidence of the outcome", "", list(groups), columns, notes)]
     notes.insert(0, study.comparison_sentence)
     table = CohortTable("Incidence of the outcome", "Group", list(groups), columns, notes)
-    return [table, _derive_ratios(results)]
+    return [table, _derive_ratios(study, results)]
 
 
-def _derive_ratios(results: list[Result]) -> CohortTable:
+def _derive_ratios(study: Study, results: list[Result]) -> CohortTable:
     cells: list[TableCell | None] = []
-    notes = [_SAMPLING_NOTE.format("ratios")]
+    notes = [study.comparison_sentence, study.outcome_sentence, _SAMPLING_NOTE.format("ratios")]
     for result in results:
         axes = _find_axes(result)
         table = result.get_ratio(
@@ -259,6 +260,7 @@ def _derive_survival(study: Study, results: list[Result]) -> list[CohortTable]:
         summaries += [f"{group}: {text}" for text in _summarize_curve(labels, cells)]
     notes = [
         *summaries,
+        study.outcome_sentence,
         study.comparison_sentence,
         study.comparison_sentence and "The curves are not adjusted for age or anything else.",
         _SAMPLING_NOTE.format("shares"),

@@ -55,7 +55,7 @@ export class AnalysisView {
   #status = createElement("div.optional");
   #result = createElement("div.stack.optional.tables", { tabindex: -1 });
 
-  /** `owner` has `getContext()`, `getPurpose()` and `onSpending()`. */
+  /** `owner` has `getContext()`, `getPurpose()`, `describeCohort()` and `onSpending()`. */
   constructor(name, owner) {
     const [title, description] = ANALYSES[name];
     this.#name = name;
@@ -137,7 +137,9 @@ export class AnalysisView {
     const { tables } = await waitForJson(`/v1/releases/${releaseId}/cohort-tables`, options);
     const link = createReleaseLink(releaseId, `release ${formatId(releaseId)}`);
     const advice = ". Save the cohort to find this answer again here, for free.";
-    return [renderTables(tables, this.#name), createHint("From the signed ", link, advice)];
+    const describeSource = () => ({ cohort: this.#owner.describeCohort(), release: releaseId });
+    const source = createHint("From the signed ", link, advice);
+    return [renderTables(tables, this.#name, describeSource), source];
   }
 
   async #showTables(current, estimate) {

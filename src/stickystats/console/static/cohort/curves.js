@@ -2,10 +2,12 @@
 // Colours are attributes, so that the downloaded image needs no stylesheet.
 
 import { createButton, createElement, downloadFile } from "../ui/dom.js";
+import { wrapText } from "../ui/figure.js";
 import { formatNumber, getTicks } from "../ui/format.js";
 
 const [WIDTH, HEIGHT] = [720, 360];
 const PLOT = { left: 72, right: WIDTH - 24, top: 40, bottom: HEIGHT - 52 };
+const [CAPTION_MARGIN, CAPTION_LINE_HEIGHT] = [12, 18];
 const INTERPOLATION_NOTE = "(estimated at these days only; straight lines join them)";
 const SERIES_STYLES = [{ stroke: "#0d9488" }, { stroke: "#d9730d", "stroke-dasharray": "7 4" }];
 
@@ -80,10 +82,22 @@ function drawCurves({ labels, label_title, columns }) {
   );
 }
 
-export function renderCurves(table) {
+function addCaptions(image, captions) {
+  // XML cannot hold most control characters.
+  const texts = captions.map((text) => text.replace(/\p{Cc}/gu, " "));
+  const lines = texts.flatMap((text) => wrapText(text, WIDTH - 2 * CAPTION_MARGIN));
+  const getY = (index) => HEIGHT + CAPTION_LINE_HEIGHT * (index + 1);
+  image.append(...lines.map((line, index) => createText(CAPTION_MARGIN, getY(index), line, "start")));
+  image.setAttribute("viewBox", `0 0 ${WIDTH} ${getY(lines.length)}`);
+  return image;
+}
+
+/** `getCaptions()` returns the paragraphs below the downloaded image. */
+export function renderCurves(table, getCaptions) {
   const image = drawCurves(table);
   const downloadImage = () => {
-    const text = new XMLSerializer().serializeToString(image);
+    const captioned = addCaptions(image.cloneNode(true), getCaptions());
+    const text = new XMLSerializer().serializeToString(captioned);
     downloadFile("survival.svg", new Blob([text], { type: "image/svg+xml" }));
   };
   const button = createButton("Download image", downloadImage, "quiet");

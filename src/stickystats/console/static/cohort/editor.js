@@ -48,6 +48,7 @@ export class CohortEditor {
   #views;
   #controller = new AbortController();
   #refreshTask = null;
+  #sentences = [];
   #purpose = createInput({
     maxlength: 2000,
     placeholder: "Optional; the sites' stewards see it",
@@ -62,8 +63,11 @@ export class CohortEditor {
   #textForm = createElement("pre", { tabindex: 0, "aria-label": "Text form" });
   #details = createElement("details", { hidden: true });
 
-  /** `context` is {dataset, caller}. A draft is {design, margin, output, purpose}. */
-  constructor(context, draft, saveDraft, signal) {
+  /**
+   * `context` is {dataset, caller}. A draft is {design, margin, output, purpose}.
+   * `getTitle(draft)` returns the title of the saved version that has its design, if any.
+   */
+  constructor(context, draft, { saveDraft, getTitle }, signal) {
     const { dataset } = context;
     [this.#context, this.#saveDraft, this.#signal] = [context, saveDraft, signal];
     this.#form = createDesignEditor({ dataset, signal }, draft.design ?? {});
@@ -75,6 +79,7 @@ export class CohortEditor {
     const owner = {
       getContext: () => this.#context,
       getPurpose: () => this.#purpose.value || undefined,
+      describeCohort: () => getTitle(this.readDraft()) ?? this.#sentences.join(" "),
       onSpending: () => this.#refreshPrices(),
     };
     this.#views = Object.keys(ANALYSES).map((name) => [name, new AnalysisView(name, owner)]);
@@ -194,6 +199,7 @@ export class CohortEditor {
 
   #showPlan({ sentences, warnings, cohort }) {
     this.#clearProblem();
+    this.#sentences = sentences;
     const renderWarning = (text) => createElement("p.notice.warning", {}, text);
     const paragraphs = sentences.map((text) => createElement("p", {}, text));
     setChildren(this.#reading, paragraphs, warnings.map(renderWarning));

@@ -16,7 +16,13 @@ import {
 } from "../ui/dom.js";
 import { createField, createSelect } from "../ui/fields.js";
 import { CohortEditor } from "./editor.js";
-import { createCohortFinder, fetchItem, renderOrigin, showSaveDialog } from "./library.js";
+import {
+  createCohortFinder,
+  fetchItem,
+  getReference,
+  renderOrigin,
+  showSaveDialog,
+} from "./library.js";
 
 const SUBTITLE = "Describe the patients, check the wording, and then run an analysis.";
 const MAX_FILE_BYTES = 16 << 20;
@@ -29,6 +35,9 @@ function hasContent({ entry, groups, characteristics, ...parts }) {
 }
 
 const isSaved = ({ design, origin }) => JSON.stringify(design) === origin?.designText;
+
+const formatTitle = (draft) =>
+  isSaved(draft) ? `${draft.origin.item.title} (${getReference(draft.origin.item)})` : undefined;
 
 /** Converts an ATLAS definition, a text form or a design. The API validates the result. */
 async function readDesign(file) {
@@ -140,10 +149,14 @@ class CohortPage {
     sessionStorage.setItem(this.#getKey(), dataset.name);
     const controller = new AbortController();
     const { origin, ...initialDraft } = this.#loadDraft(dataset.name);
+    const addOrigin = (draft) => ({ ...draft, origin: this.#current.origin });
     const editor = new CohortEditor(
       context,
       initialDraft,
-      (draft) => this.#saveDraft(dataset.name, { ...draft, origin: this.#current.origin }),
+      {
+        saveDraft: (draft) => this.#saveDraft(dataset.name, addOrigin(draft)),
+        getTitle: (draft) => formatTitle(addOrigin(draft)),
+      },
       AbortSignal.any([controller.signal, this.#signal]),
     );
     this.#current = { dataset, editor, controller };

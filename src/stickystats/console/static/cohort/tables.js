@@ -1,5 +1,6 @@
 // The tables of an analysis, as `POST /v1/releases/ID/cohort-tables` returns them.
 
+import { appendColumns } from "../release/csv.js";
 import { renderNote } from "../request/estimate.js";
 import { createButton, createElement, createHint, downloadFile } from "../ui/dom.js";
 import { formatNumber } from "../ui/format.js";
@@ -44,11 +45,19 @@ function renderValues({ label_title, labels, columns }, analysis) {
   return createTable(titles, labels.map(renderRow));
 }
 
-export function renderTables(tables, analysis) {
+/** `describeSource()` returns the texts {cohort, release}, which every download has. */
+export function renderTables(tables, analysis, describeSource) {
   return tables.map((table, index) => {
     const fileName = `${analysis}${index ? `-${index + 1}` : ""}`;
-    const downloadCsv = () =>
-      downloadFile(`${fileName}.csv`, new Blob([table.csv], { type: "text/csv" }));
+    const downloadCsv = () => {
+      const { cohort, release } = describeSource();
+      const fields = { Cohort: cohort, Release: release, Notes: table.notes.join(" ") };
+      downloadFile(`${fileName}.csv`, appendColumns(table.csv, fields));
+    };
+    const getCaptions = () => {
+      const { cohort, release } = describeSource();
+      return [`Cohort: ${cohort}`, `Release ${release}`, ...table.notes];
+    };
     return createElement(
       "div.stack.compact",
       {},
@@ -59,7 +68,7 @@ export function renderTables(tables, analysis) {
         createButton("Download CSV", downloadCsv, "quiet"),
       ),
       table.missing_sites.length > 0 && renderNote(`Missing sites: ${table.missing_sites.join(", ")}`),
-      analysis === "survival" && renderCurves(table),
+      analysis === "survival" && renderCurves(table, getCaptions),
       renderValues(table, analysis),
       createElement("div", {}, table.notes.map((text) => createHint(text))),
     );

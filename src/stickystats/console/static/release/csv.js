@@ -12,6 +12,17 @@ function encodeText(text) {
   return `"${FORMULA_PATTERN.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
+/** Returns the CSV text `csv` as a file with a column per field, whose text is in the first row. */
+export function appendColumns(csv, fields) {
+  const records = csv.match(/(?:"[^"]*"|[^"\r\n])+/g);
+  const additions = [Object.keys(fields), Object.values(fields)];
+  const lines = records.map((record, index) => {
+    const texts = additions[index] ?? additions[0].map(() => null);
+    return `${[record, ...texts.map(encodeText)].join(",")}\r\n`;
+  });
+  return new Blob(lines, { type: "text/csv" });
+}
+
 /** Appends underscores to each name that is in `usedNames`, and adds the results to that set. */
 function reserveNames(names, usedNames) {
   return names.map((name) => {

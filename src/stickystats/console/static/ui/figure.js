@@ -26,7 +26,7 @@ function measureText(text) {
   return measuringContext.measureText(text).width;
 }
 
-function wrapText(text, widthPx) {
+export function wrapText(text, widthPx) {
   const lines = [];
   for (const word of text.match(/\S{1,40}/gu) ?? []) {
     const extended = lines.length ? `${lines.at(-1)} ${word}` : null;
