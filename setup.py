@@ -34,7 +34,8 @@ setup(
             "stickystats.store.events._events",
             sources=sorted(glob("src/stickystats/store/events/native/*.c")),
             depends=sorted(glob("src/stickystats/store/*/native/*.[ch]")),
-            extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden", "-fwrapv"],
+            extra_compile_args=[*COMPILE_ARGUMENTS, "-fvisibility=hidden", "-fwrapv", "-pthread"],
+            extra_link_args=["-pthread"],
         ),
     ]
 )

@@ -1,4 +1,4 @@
-"""Event tables enter and leave memory whole, within a limit, and answers stay the same."""
+"""Event tables that fit enter and leave memory whole, within a limit, and answers stay the same."""
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -42,6 +42,20 @@ def get_size_bytes(directory, table):
     return sum(part.stop - part.start for part in list_parts(directory, table))
 
 
+def create_cache(directory, *tables):
+    """Its limit has the base, and `tables` or else any one table."""
+    sizes_bytes = [get_size_bytes(directory, table) for table in tables or TABLES]
+    base_bytes = get_size_bytes(directory, "")
+    return TableCache(base_bytes + (sum(sizes_bytes) if tables else max(sizes_bytes)))
+
+
+def open_store_with_one_table(directory):
+    """Only "points" is loaded, and "spans" must evict it."""
+    store = open_store(directory, cache := create_cache(directory))
+    check_event_counts(store, "points")
+    return store, cache
+
+
 def check_event_counts(store, *tables, is_delayed=False):
     (node,) = compile_texts(SCHEMA, [" + ".join(f"count({table})" for table in tables)])
     axis = EdgesAxis(node.column_name, "integer", 0, tuple(range(500)), False)
@@ -57,23 +71,20 @@ def check_event_counts(store, *tables, is_delayed=False):
 def test_two_stores_share_the_memory_of_one_table(directory):
     largest_bytes = max(get_size_bytes(directory, table) for table in TABLES)
     cache = TableCache(limit_bytes := 2 * get_size_bytes(directory, "") + largest_bytes)
-    old, new = stores = [open_store(directory, cache) for _ in range(2)]
+    stores = [open_store(directory, cache) for _ in range(2)]
     for store in stores:
         store.evaluate([])
     for store, table in [(store, table) for table in TABLES * 2 for store in stores]:
         store.load()
         check_event_counts(store, table)
         assert cache.get_size_bytes() <= limit_bytes
-    check_event_counts(old, *TABLES)  # One request may exceed the limit.
-    assert not new._file.tables["spans"].is_loaded
     for store in stores:
         store.close()
     assert cache.get_size_bytes() == 0
 
 
 def test_eviction_waits_for_readers_and_scans_without_events_do_not(directory):
-    store = open_store(directory, cache := TableCache(limit_bytes=1))
-    store.load()
+    store, cache = open_store_with_one_table(directory)
     points = store._file.tables["points"]
     with ThreadPoolExecutor(1) as executor:
         with cache.pin_tables([points], is_delayed=False):
@@ -104,7 +115,7 @@ def test_each_load_that_a_request_causes_ends_with_a_delay(directory, monkeypatc
     times_s = []
     monkeypatch.setattr(table_cache, "sample_delay_s", lambda time_s: times_s.append(time_s) or 0)
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 0)
-    store = open_store(directory, TableCache(limit_bytes=1))
+    store = open_store(directory, create_cache(directory))
     for table in ("points", "points", "spans", "points"):
         check_event_counts(store, table, is_delayed=True)
     names = ("", "points", "spans", "points")
@@ -169,7 +180,7 @@ def test_tables_that_a_base_could_not_evict_are_evicted_after_their_readers(dire
 
 
 def test_base_keeps_a_table_whose_request_is_loading_another(directory, monkeypatch):
-    store, other_stores = open_store(directory, cache := TableCache(limit_bytes=1)), []
+    store, other_stores = open_store(directory, cache := create_cache(directory, *TABLES)), []
     check_event_counts(store, "points")
     read_parts = table_cache.read_parts
 
@@ -186,8 +197,7 @@ def test_base_keeps_a_table_whose_request_is_loading_another(directory, monkeypa
 
 def test_load_that_waits_for_a_long_reader_stops_no_other_request(directory, monkeypatch):
     monkeypatch.setattr(table_cache, "MIN_EVICTION_TIMEOUT_S", 0.01)
-    store = open_store(directory, cache := TableCache(limit_bytes=1))
-    store.load()
+    store, cache = open_store_with_one_table(directory)
     with ThreadPoolExecutor(2) as executor:
         with cache.pin_tables([store._file.tables["points"]], is_delayed=False):
             future = executor.submit(check_event_counts, store, "spans")
@@ -199,8 +209,7 @@ def test_load_that_waits_for_a_long_reader_stops_no_other_request(directory, mon
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a load does not preempt a reader")
 def test_load_does_not_wait_for_the_reader_of_an_evicted_table(directory):
-    store = open_store(directory, cache := TableCache(limit_bytes=1))
-    store.load()
+    store, cache = open_store_with_one_table(directory)
     points = store._file.tables["points"]
     with ThreadPoolExecutor(1) as executor, cache.pin_tables([points], is_delayed=False):
         future = executor.submit(check_event_counts, store, "spans")

@@ -61,6 +61,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     keys_file: Path | None = None
     fault_rate: float = 0.0
     store_memory_mib: Annotated[int, msgspec.Meta(gt=0)] | None = None
+    event_threads: Annotated[int, msgspec.Meta(gt=0)] | None = None
     proxy: str | None = None  # "http://[user:password@]host:port" of an HTTP CONNECT proxy.
 
     # Coordinators only. The API uses TLS if and only if `api_certificate_file` is set.

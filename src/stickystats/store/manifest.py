@@ -22,7 +22,7 @@ MIN_FUTURE_STORE_FORMAT = 10
 EVENT_LAYOUT_VERSION = 2
 _UNDECLARED_EVENT_LAYOUT_VERSION = 1  # Version 0.7.0 wrote it.
 MANIFEST_NAME = "manifest.json"
-MAX_PART_BYTES = 64 << 20
+MAX_PART_BYTES = 16 << 20  # The least that a scan can verify. Stores of 0.8.0 have 64 MiB.
 HASH_THREAD_COUNT = 3  # A replica of 4 cores keeps one for its requests.
 _READ_SIZE_BYTES = 1 << 20
 

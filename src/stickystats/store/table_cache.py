@@ -1,8 +1,8 @@
 """Bounds the memory of a replica's stores, by loading and evicting whole event tables.
 
-A scan reads only tables that are wholly in memory. Which those are follows from the requests and
-the tables' sizes, whereas page faults would show which events a request reads. A request can
-force a load again and again, so its load ends with a delay, as a scan does.
+A scan pins whole tables, and reserves memory for any that it streams instead. Which tables are
+loaded follows from the requests and the tables' sizes, whereas page faults would show which events
+a request reads. A request can force a load again and again, so its load ends with a delay.
 """
 
 import mmap
@@ -24,35 +24,50 @@ MIN_EVICTION_TIMEOUT_S = 2.0
 
 
 @dataclass(eq=False)
-class Segment:
-    """One event table of a store's file, or all the rest. It counts until its owner drops it."""
+class Allocation:
+    """Memory that counts towards the limit while it is loaded, until its owner drops it."""
 
-    path: Path
-    content: mmap.mmap
-    parts: Sequence[FilePart]
-    patient_time_s: float  # The most that one patient adds to its load.
+    size_bytes: int
+    is_evictable: bool = True
+    patient_time_s: float = 0.0  # The most that one patient adds to its load.
     is_loaded: bool = False
     readers: set[object] = field(default_factory=set)
     used_at_s: float = 0.0
 
-    @property
-    def size_bytes(self) -> int:
-        return sum(part.stop - part.start for part in self.parts)
+    def load_content(self) -> None:
+        """A plain allocation is a reservation, which its reader fills and frees itself."""
+
+    def discard_content(self) -> None:
+        pass
+
+
+class Segment(Allocation):
+    """One event table of a store's file, or all the rest."""
+
+    def __init__(
+        self, path: Path, content: mmap.mmap, parts: Sequence[FilePart], patient_time_s: float
+    ) -> None:
+        size_bytes = sum(part.stop - part.start for part in parts)
+        super().__init__(size_bytes, bool(parts[0].table), patient_time_s)
+        self.path, self.content, self.parts = path, content, parts
+
+    def load_content(self) -> None:
+        read_parts(self.path, self.content, self.parts)
 
     def discard_content(self) -> None:
         discard_range(self.content, self.parts[0].start, self.parts[-1].stop)
 
 
-def _list_readers(tables: Sequence[Segment]) -> set[object]:
+def _list_readers(tables: Sequence[Allocation]) -> set[object]:
     return {reader for table in tables for reader in table.readers}
 
 
 class TableCache:
-    """Thread-safe. It exceeds `limit_bytes` only by what it cannot evict for one request."""
+    """Thread-safe. It exceeds `limit_bytes` only by bases, or for a pin above its capacity."""
 
     def __init__(self, limit_bytes: int = sys.maxsize) -> None:
         self._limit_bytes = limit_bytes
-        self._segments: WeakSet[Segment] = WeakSet()
+        self._segments: WeakSet[Allocation] = WeakSet()
         self._loading_bytes = 0
         self._condition = threading.Condition()
         self._load_lock = threading.Lock()
@@ -61,6 +76,12 @@ class TableCache:
         """Return the size of the segments that are loaded or being loaded."""
         with self._condition:
             return self._loading_bytes + sum(it.size_bytes for it in self._segments if it.is_loaded)
+
+    def get_capacity_bytes(self) -> int:
+        """Return the most that one call of `pin_tables` can have within the limit."""
+        with self._condition:
+            bases = [it for it in self._segments if not it.is_evictable]
+            return self._limit_bytes - sum(base.size_bytes for base in bases)
 
     def load_base(self, segment: Segment, is_delayed: bool) -> None:
         """It is never evicted. Releases without events need it, so it waits for no table."""
@@ -77,8 +98,12 @@ class TableCache:
                     self._load_lock.release()
 
     @contextmanager
-    def pin_tables(self, tables: Sequence[Segment], is_delayed: bool) -> Iterator[None]:
-        """Keep `tables` in memory until the block ends. Raises DamagedStore."""
+    def pin_tables(
+        self, tables: Sequence[Allocation], is_delayed: bool, reserved_bytes: int = 0
+    ) -> Iterator[None]:
+        """Keep `tables` and `reserved_bytes` more until the block ends. Raises DamagedStore."""
+        if reserved_bytes:
+            tables = [*tables, Allocation(reserved_bytes)]
         timeout_s = MIN_EVICTION_TIMEOUT_S
         while True:
             with ExitStack() as cleanup:
@@ -98,7 +123,7 @@ class TableCache:
             timeout_s *= 2  # So that readers who overlap cannot starve the load.
 
     @contextmanager
-    def _register_reader(self, tables: Sequence[Segment]) -> Iterator[None]:
+    def _register_reader(self, tables: Sequence[Allocation]) -> Iterator[None]:
         self._update_readers(tables, set.add, reader := object())
         try:
             yield
@@ -106,23 +131,24 @@ class TableCache:
             with self._condition:
                 self._update_readers(tables, set.remove, reader)
                 # A base that was loaded meanwhile could not evict the tables that had readers.
-                self._evict_idle_tables(tables)
+                self._evict_idle_tables()
 
-    def _select_excess_tables(self, needed: Sequence[Segment], added_bytes: int) -> list[Segment]:
+    def _select_excess_tables(
+        self, needed: Sequence[Allocation], added_bytes: int
+    ) -> list[Allocation]:
         """Return the least recently used; those with readers only if the others are too few."""
         excess_bytes, selected = self.get_size_bytes() + added_bytes - self._limit_bytes, []
         for table in sorted(self._segments, key=lambda it: (bool(it.readers), it.used_at_s)):
-            is_evictable = table.is_loaded and table.parts[0].table and table not in needed
-            if is_evictable and excess_bytes > 0:
+            if table.is_loaded and table.is_evictable and table not in needed and excess_bytes > 0:
                 excess_bytes -= table.size_bytes
                 selected.append(table)
         return selected
 
-    def _select_evicted_tables(self, needed: Sequence[Segment]) -> list[Segment]:
+    def _select_evicted_tables(self, needed: Sequence[Allocation]) -> list[Allocation]:
         missing_bytes = sum(table.size_bytes for table in needed if not table.is_loaded)
         return self._select_excess_tables(needed, missing_bytes) if missing_bytes else []
 
-    def _evict_tables(self, needed: Sequence[Segment], timeout_s: float) -> set[object]:
+    def _evict_tables(self, needed: Sequence[Allocation], timeout_s: float) -> set[object]:
         """Return the readers that still prevent it after `timeout_s`. Needs `_load_lock`."""
         with self._condition:
             for table in (evicted := self._select_evicted_tables(needed)):
@@ -135,20 +161,20 @@ class TableCache:
             table.discard_content()
         return set()
 
-    def _wait_for_memory(self, needed: Sequence[Segment], blocking_readers: set[object]) -> None:
+    def _wait_for_memory(self, needed: Sequence[Allocation], blocking_readers: set[object]) -> None:
         """This holds no lock and no table, so other requests continue."""
         with self._condition:
             while blocking_readers & _list_readers(self._select_evicted_tables(needed)):
                 self._condition.wait()
 
-    def _evict_idle_tables(self, retained: Sequence[Segment] = ()) -> None:
+    def _evict_idle_tables(self) -> None:
         """Wait for no reader and no load. The caller holds `_condition`, so no reload can start."""
-        for table in self._select_excess_tables(retained, 0):
+        for table in self._select_excess_tables((), 0):
             if not table.readers:
                 table.is_loaded = False
                 table.discard_content()
 
-    def _load_segments(self, segments: Sequence[Segment], is_delayed: bool) -> None:
+    def _load_segments(self, segments: Sequence[Allocation], is_delayed: bool) -> None:
         with self._condition:
             segments = [segment for segment in segments if not segment.is_loaded]
             size_bytes = sum(segment.size_bytes for segment in segments)
@@ -156,7 +182,7 @@ class TableCache:
             self._evict_idle_tables()
         try:
             for segment in segments:
-                read_parts(segment.path, segment.content, segment.parts)
+                segment.load_content()
             if is_delayed:  # Before any other request can use them.
                 time.sleep(sample_delay_s(sum(segment.patient_time_s for segment in segments)))
         except BaseException:
@@ -174,7 +200,7 @@ class TableCache:
 
     def _update_readers(
         self,
-        tables: Sequence[Segment],
+        tables: Sequence[Allocation],
         update: Callable[[set[object], object], None],
         reader: object,
     ) -> None:

@@ -15,6 +15,8 @@ from stickystats.store.manifest import HASH_THREAD_COUNT, DamagedStore, FilePart
 from stickystats.store.parallel import map_in_order
 
 _READ_SIZE_BYTES = 1 << 20
+# Without it, Linux refuses a mapping that exceeds the machine's memory. Python 3.13 names it.
+_MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000 if sys.platform == "linux" else 0)
 
 
 def read_verified_file(directory: Path, manifest: Manifest) -> mmap.mmap:
@@ -27,14 +29,16 @@ def read_verified_file(directory: Path, manifest: Manifest) -> mmap.mmap:
 
 def allocate_content(size_bytes: int) -> mmap.mmap:
     """It takes memory only where it is written."""
-    content = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+    content = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE | _MAP_NORESERVE)
     if sys.platform == "linux":
         with suppress(OSError):  # Huge pages affect only speed.
             content.madvise(mmap.MADV_HUGEPAGE)
     return content
 
 
-def read_parts(path: Path, content: mmap.mmap, parts: Sequence[FilePart]) -> None:
+def read_parts(
+    path: Path, content: mmap.mmap, parts: Sequence[FilePart], thread_count: int = HASH_THREAD_COUNT
+) -> None:
     """Copy `parts` of the file to the same offsets of `content`. Raises DamagedStore."""
 
     def read_part(part: FilePart) -> bool:
@@ -49,9 +53,7 @@ def read_parts(path: Path, content: mmap.mmap, parts: Sequence[FilePart]) -> Non
     try:
         is_parallel = len(parts) > 1
         results = (
-            map_in_order(read_part, parts, HASH_THREAD_COUNT)
-            if is_parallel
-            else map(read_part, parts)
+            map_in_order(read_part, parts, thread_count) if is_parallel else map(read_part, parts)
         )
         is_intact = all(list(results))
     except OSError as error:

@@ -10,6 +10,7 @@ from stickystats.query.statistics.work import get_plane_count
 from stickystats.store.build.creation import create_store
 from stickystats.store.build.event_input import EventPartition
 from stickystats.store.encoding import get_null_ordinal, get_ordinal_dtype
+from stickystats.store.events.evaluation import ScanOptions
 from stickystats.store.events.plan import plan_release
 from stickystats.store.options import LoadOptions, ignore_progress
 from stickystats.store.scan._scan import CHUNK_ROWS
@@ -17,6 +18,8 @@ from stickystats.store.scan.snapshot import open_store
 
 
 class PatientStore:
+    options = ScanOptions(is_delayed=False)
+
     def __init__(self, schema, patients, directory, partition_rows=512):
         def load_events(positions):
             self.positions = positions.tolist()
@@ -47,7 +50,7 @@ class PatientStore:
         columns = [replace(node.type, name=name) for name, node in outputs.items()]
         schema = self.store._extend_schema(columns)
         plan = plan_release(BoundRelease([], schema, outputs), self.schema)
-        return schema, self.store._derive_columns(self.store._file, schema, plan, False)
+        return schema, self.store._derive_columns(self.store._file, schema, plan, self.options)
 
     def evaluate_nodes(self, nodes):
         """Return each patient's values, as `evaluate_outputs` does."""

@@ -38,11 +38,11 @@ _CACHED_SCAN_COUNT, _SEGMENT_RELOAD_WORK = 32, 8.0  # All scans are selected bef
 # at most per event.
 _BOUND_WORK, _DICTIONARY_CODE_WORK = 90.0, 4.5
 _BATCH_COUNT = 1.5
-_MAX_SCALING_BYTES = 80 << 20  # As in machine.c.
+MAX_SCALING_BYTES = 80 << 20  # As in machine.c.
 _MAX_SCRATCH_BYTES, _SEGMENT_BYTES = 80, 16  # Per element.
 _SCAN_WORK = 1000.0  # Selecting no segment in one more batch.
 _STEP_WORK = 100.0  # Starting a kernel in one more batch.
-_ROW_CODE_WORK = 62.0  # Per code of a `codes` column, and set.
+ROW_CODE_WORK = 62.0  # Per code of a `codes` column, and set.
 _SEARCH_STEP_WORK = 0.9  # Per element.
 # Per segment. The first is selecting it. A short one also misses the caches in each column.
 _SELECTION_WORK, _SUPPORT_WORK, _COLUMN_MISS_WORK = 3.0, 1.0, 8.0
@@ -136,7 +136,7 @@ def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
         if vector.reference and vector.reference.kind == "code_ids":
             fixed_work += _get_search_work(vector.reference.bounds, schema)
         if vector.reference and vector.reference.kind == "patient_codes":
-            fixed_work += schema.max_row_codes * _ROW_CODE_WORK
+            fixed_work += schema.max_row_codes * ROW_CODE_WORK
     domains = list_domains(program)
     for domain in domains:
         event_works[domain] *= _UNCACHED_FACTOR if domain.max_count > _CACHED_COUNT else 1
@@ -173,12 +173,12 @@ def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: b
     """Return a bound on the mean number of batches that one patient adds.
 
     A block is halved until it fits the patient's size plus a random limit. That limit grows with
-    the patient's size only up to _MAX_SCALING_BYTES. Each doubling beyond it can add one halving.
+    the patient's size only up to MAX_SCALING_BYTES. Each doubling beyond it can add one halving.
     """
     counts = [domain.max_count for domain in domains]
     size_bytes = _MAX_SCRATCH_BYTES * max(counts) + _SEGMENT_BYTES * sum(counts)
     size_bytes += (8 if is_wide else 4) * sum([vector.domain.max_count for vector in program])
-    return _BATCH_COUNT + math.log2(max(1, size_bytes / _MAX_SCALING_BYTES))
+    return _BATCH_COUNT + math.log2(max(1, size_bytes / MAX_SCALING_BYTES))
 
 
 def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
@@ -194,7 +194,7 @@ def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
     check_cost("work per event", math.ceil(event_work), limits.MAX_WORK_PER_EVENT, advice)
     segment_count = count_patient_segments(list_domains(program), schema.max_events)
     size_bytes = _estimate_patient_bytes(program, segment_count)
-    check_cost("memory per patient in bytes", size_bytes, _get_max_patient_bytes(schema), advice)
+    check_cost("memory per patient in bytes", size_bytes, get_max_patient_bytes(schema), advice)
     advice = "use fewer sets, or split the request"
     kinds = [vector.reference.kind for vector in program if vector.reference]
     description = "number of code sets on the patients' `codes` columns"
@@ -211,10 +211,10 @@ def check_cost(description: str, cost: int, limit: int, advice: str) -> None:
 
 def get_memory_share(program: list[Vector], schema: Schema, segment_count: int) -> float:
     """`segment_count` is that of `count_patient_segments`."""
-    return _estimate_patient_bytes(program, segment_count) / _get_max_patient_bytes(schema)
+    return _estimate_patient_bytes(program, segment_count) / get_max_patient_bytes(schema)
 
 
-def _get_max_patient_bytes(schema: Schema) -> int:
+def get_max_patient_bytes(schema: Schema) -> int:
     return (
         limits.MAX_PATIENT_BYTES * max(schema.max_events, DEFAULT_MAX_EVENTS) // DEFAULT_MAX_EVENTS
     )

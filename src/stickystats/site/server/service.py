@@ -115,7 +115,13 @@ def _start_services(
     )
     confirmation = drift_monitor.confirmation
     workers = DrawWorkers(
-        replica, stores, store_sync, confirmation.finish_job, task_group, keys.noise_key
+        replica,
+        stores,
+        store_sync,
+        confirmation.finish_job,
+        task_group,
+        keys.noise_key,
+        config.event_threads,
     )
     check_workers = CheckWorkers(replica, host.application.checks, task_group)
     host.application.checks.start_job = check_workers.start_job

@@ -20,12 +20,14 @@ from stickystats.query.statistics.weight import is_heavy_release
 from stickystats.site.commit.jobs import BindingResult, DrawJob, DrawValues
 from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server.analyst_pool import AnalystPool
+from stickystats.site.server.cgroup import count_usable_cores
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.scheduler import Lane, Scheduler
 from stickystats.site.server.storage.store_sync import StoreSync
 from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable
 from stickystats.store.events.plan import EventPlan, plan_release
 from stickystats.store.events.stopping import ScanStopped, ScanStopper
+from stickystats.store.events.threads import ThreadAllocator
 from stickystats.store.manifest import DamagedStore, MigrationPending, read_manifest
 from stickystats.store.scan.delay import MAX_DELAY_RATIO
 from stickystats.store.scan.splitting import CORE_COUNT
@@ -103,6 +105,7 @@ class DrawWorkers:
         finish_job: Callable[[DrawJob, DrawValues], None],
         task_group: asyncio.TaskGroup,
         noise_key: bytes,
+        event_thread_count: int | None = None,
     ) -> None:
         self._replica = replica
         self._stores = stores
@@ -111,6 +114,10 @@ class DrawWorkers:
         self._task_group = task_group
         self._noise_key = noise_key
         self.draw_count = 0
+        # By default, an event scan leaves one core to the event loop and to other releases.
+        self._event_threads = ThreadAllocator(
+            event_thread_count or max(1, count_usable_cores() - 1)
+        )
         self._planning_pool = AnalystPool(PLANNING_WORKER_COUNT)
         self._large_plan_slots = asyncio.Semaphore(LARGE_PLAN_SLOT_COUNT)
         self._large_plan_locks = WeakValueDictionary[str, asyncio.Lock]()
@@ -320,5 +327,7 @@ class DrawWorkers:
         with self._stores.acquire(key) as store:
             if store.misses_undotted_codes(job.unpaid_statistics, self._noise_key):
                 return ["undotted"]
-            true_values = store.evaluate_plan(plan, stopper=stopper)
+            true_values = store.evaluate_plan(
+                plan, stopper=stopper, threads=self._event_threads, analyst=job.entry.analyst
+            )
         return [compute_noisy_values(true_values, job, self._noise_key)]

@@ -1,7 +1,7 @@
 """Stops a running event scan, at a time that does not depend on any row.
 
-The thread stops its work within one kernel call. It then pads until it has used a fixed CPU time
-since the request. So the stop shows only that the scan and its delay had not ended by then.
+Each thread stops its work within one kernel call, and pads until the calling thread has used a
+fixed CPU time since the request. So the stop shows only that the scan and its delay had not ended.
 """
 
 import math
@@ -28,28 +28,45 @@ class ScanStopper:
         self.duration_s = MIN_STOP_DURATION_S + _STOP_PATIENT_COUNT * patient_time_s
         self.requested_at_ns = np.zeros(1, np.int64)  # The scan's CPU time. The kernels read it.
         self._lock = threading.Lock()
-        self._clock_id = time.CLOCK_THREAD_CPUTIME_ID
-        self._min_time_s = math.inf
+        self._is_requested = threading.Event()
+        self._requested_at_s = 0.0  # By the monotonic clock.
+        self._cpu_clock_id = self._limit_clock_id = time.CLOCK_THREAD_CPUTIME_ID
+        self._min_time_s = math.inf  # By the latter.
 
     def request_stop(self) -> None:
         """This has no effect before the scan has run for `duration_s`, so call it periodically."""
         with self._lock:
-            if self._min_time_s < math.inf and not self.requested_at_ns[0]:
-                time_ns = time.clock_gettime_ns(self._clock_id)
-                if time_ns >= self._min_time_s * 1e9:
-                    self.requested_at_ns[0] = time_ns
+            is_allowed = self._min_time_s < math.inf and not self.is_requested()
+            if is_allowed and time.clock_gettime(self._limit_clock_id) >= self._min_time_s:
+                self._requested_at_s = time.monotonic()
+                self.requested_at_ns[0] = time.clock_gettime_ns(self._cpu_clock_id)
+                self._is_requested.set()
+
+    def is_requested(self) -> bool:
+        return bool(self.requested_at_ns[0])
+
+    def wait_for_request(self, timeout_s: float) -> None:
+        self._is_requested.wait(timeout_s)
 
     @contextmanager
-    def allow_stop(self, delay_s: float) -> Iterator[None]:
-        """Enclose the native call. Raises ScanStopped. No stop begins in the first `delay_s`."""
+    def allow_stop(self, delay_s: float, reads_disk: bool = False) -> Iterator[None]:
+        """Enclose the native call. Raises ScanStopped. No stop begins in the first `delay_s`.
+
+        With `reads_disk`, the CPU time would show the scan's progress. So the monotonic clock
+        decides when a stop can begin, and the stop lasts twice as long, which covers one read.
+        """
         with self._lock:
-            self._clock_id = time.pthread_getcpuclockid(threading.get_ident())
+            self._cpu_clock_id = time.pthread_getcpuclockid(threading.get_ident())
+            self._limit_clock_id = time.CLOCK_MONOTONIC if reads_disk else self._cpu_clock_id
             # A stop then at most doubles the CPU time of a scan that would soon have ended.
-            self._min_time_s = time.thread_time() + self.duration_s + delay_s
+            self._min_time_s = time.clock_gettime(self._limit_clock_id) + self.duration_s + delay_s
         try:
             yield
         finally:
             with self._lock:
                 self._min_time_s = math.inf
-            if self.requested_at_ns[0]:
+            if self.is_requested():
+                if reads_disk:
+                    stop_s = self._requested_at_s + 2 * self.duration_s
+                    time.sleep(max(0, stop_s - time.monotonic()))
                 raise ScanStopped

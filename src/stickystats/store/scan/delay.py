@@ -13,7 +13,12 @@ _random = random.SystemRandom()
 
 def sample_delay_s(patient_time_s: float) -> float:
     """`patient_time_s` must follow from the request and the schema alone."""
+    return sample_fraction() * MAX_DELAY_RATIO * patient_time_s
+
+
+def sample_fraction() -> float:
+    """The density is 2 sin²(πx) on [0, 1]."""
     while True:
         fraction = _random.random()
         if _random.random() < math.sin(math.pi * fraction) ** 2:
-            return fraction * MAX_DELAY_RATIO * patient_time_s
+            return fraction

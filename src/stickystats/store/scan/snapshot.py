@@ -27,10 +27,17 @@ from stickystats.query.statistics.binding import BoundRelease
 from stickystats.query.statistics.model import Statistic, check_statistic
 from stickystats.store.build.output import Array
 from stickystats.store.events.delay import get_patient_load_time_s
-from stickystats.store.events.evaluation import BlockScanner, EventEvaluation, can_keep_outputs
+from stickystats.store.events.evaluation import (
+    BlockScanner,
+    EventEvaluation,
+    ScanOptions,
+    sample_range_count,
+)
 from stickystats.store.events.plan import EventPlan, plan_release
 from stickystats.store.events.stopping import ScanStopper
+from stickystats.store.events.streaming import TableStream, select_streamed_tables
 from stickystats.store.events.tables import EventTables
+from stickystats.store.events.threads import ThreadAllocator
 from stickystats.store.layout import Layout, count_chunks, read_layout, read_vocabulary
 from stickystats.store.manifest import (
     DamagedStore,
@@ -160,12 +167,16 @@ class Store:
         return self.evaluate_plan(plan_release(release, self.manifest.schema), is_delayed)
 
     def evaluate_plan(
-        self, plan: EventPlan, is_delayed: bool = True, stopper: ScanStopper | None = None
+        self,
+        plan: EventPlan,
+        is_delayed: bool = True,
+        stopper: ScanStopper | None = None,
+        threads: ThreadAllocator | None = None,
+        analyst: str = "",
     ) -> list[npt.NDArray[np.int64]]:
         """As `evaluate_events`. `plan` must be for the manifest's schema. Raises ScanStopped."""
-        return self._run_verified(
-            lambda file: self._scan_events(file, plan, is_delayed, stopper), is_delayed
-        )
+        options = ScanOptions(is_delayed, stopper, threads, analyst)
+        return self._run_verified(lambda file: self._scan_events(file, plan, options), is_delayed)
 
     def _run_verified(
         self, scan_file: Callable[[_MappedFile], _Result], is_delayed: bool
@@ -244,19 +255,22 @@ class Store:
         return values
 
     def _scan_events(
-        self, file: _MappedFile, plan: EventPlan, is_delayed: bool, stopper: ScanStopper | None
+        self, file: _MappedFile, plan: EventPlan, options: ScanOptions
     ) -> list[npt.NDArray[np.int64]]:
         schema, releases = self._extend_schema(plan.columns), [plan.statistics]
         values: list[npt.NDArray[np.int64]] = []
 
         def scan_planes(planes: Mapping[str, Array], block_source: object = None) -> None:
             planner = Planner(schema, file.layout, planes)
-            values.extend(self._scan_releases(file, planner, releases, is_delayed, block_source)[0])
+            (result,) = self._scan_releases(
+                file, planner, releases, options.is_delayed, block_source
+            )
+            values.extend(result)
 
-        if can_keep_outputs(plan.columns, self.manifest.row_count):
-            scan_planes(self._derive_columns(file, schema, plan, is_delayed, None, stopper))
+        if (range_count := sample_range_count(plan.columns, self.manifest.row_count)) == 1:
+            scan_planes(self._derive_columns(file, schema, plan, options))
         else:
-            self._derive_columns(file, schema, plan, is_delayed, scan_planes, stopper)
+            self._derive_columns(file, schema, plan, options, scan_planes, range_count)
         return values
 
     def _extend_schema(self, columns: list[Column]) -> Schema:
@@ -268,22 +282,32 @@ class Store:
         file: _MappedFile,
         schema: Schema,
         plan: EventPlan,
-        is_delayed: bool,
+        options: ScanOptions,
         scan_blocks: BlockScanner | None = None,
-        stopper: ScanStopper | None = None,
+        range_count: int = 1,
     ) -> dict[str, Array]:
         """Return the planes of the derived columns of `schema`, as `compute_planes` does."""
-        row_count, patient_time_s = self.manifest.row_count, plan.patient_time_s * is_delayed
-        evaluation = EventEvaluation(file.mapping, file.layout, file.events, schema, row_count)
+        row_count, layout = self.manifest.row_count, file.layout.events
         names = {domain.table for domain in list_domains(plan.program)}
-        tables = [table for name, table in file.tables.items() if name in names]
-        with self._cache.pin_tables(tables, is_delayed=patient_time_s > 0):
+        tables = {name: table for name, table in file.tables.items() if name in names}
+        stream, reserved_bytes, capacity_bytes = None, 0, self._cache.get_capacity_bytes()
+        if layout and (
+            streamed := select_streamed_tables(tables, layout, file.events, capacity_bytes)
+        ):
+            stream = TableStream(streamed, layout, self.manifest.schema, row_count)
+            reserved_bytes = sum(table.peak_bytes for table in streamed.values())
+            tables = {name: table for name, table in tables.items() if name not in streamed}
+        evaluation = EventEvaluation(
+            file.mapping, file.layout, file.events, schema, row_count, stream
+        )
+        with self._cache.pin_tables(list(tables.values()), options.is_delayed, reserved_bytes):
             return evaluation.compute_planes(
                 plan,
                 lambda bitmaps: self._run_program(file, file.planner.compile_bitmaps(bitmaps)),
-                sample_delay_s(patient_time_s),
+                sample_delay_s(plan.patient_time_s * options.is_delayed),
+                options,
                 scan_blocks,
-                stopper,
+                range_count,
             )
 
     def _run_program(

@@ -2,12 +2,11 @@
 
 import os
 import random
-from contextlib import suppress
-from pathlib import Path
+
+from stickystats.site.server.cgroup import read_cgroup_limits
 
 STORE_MEMORY_FRACTION = 0.8
 MAX_LIMIT_REDUCTION = 0.02
-_CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
 def sample_memory_limit_bytes(configured_mib: int | None) -> int:
@@ -19,9 +18,5 @@ def sample_memory_limit_bytes(configured_mib: int | None) -> int:
 def _get_default_limit_bytes() -> int:
     """Return a fraction of the machine's memory, or of a lower limit of a version 2 cgroup."""
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    with suppress(OSError):
-        group = Path(Path("/proc/self/cgroup").read_text().partition("0::/")[2].strip())
-        for directory in (group, *group.parents):
-            with suppress(OSError, ValueError):  # Without a limit, the content is "max".
-                limits.append(int((_CGROUP_ROOT / directory / "memory.max").read_text()))
+    limits += [limit_bytes for (limit_bytes,) in read_cgroup_limits("memory.max")]
     return int(STORE_MEMORY_FRACTION * min(limits))

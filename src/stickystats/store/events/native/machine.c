@@ -32,8 +32,9 @@ void reset_arena(__attribute__((unused)) const Arena *arena) {
 }
 
 /* With untouched pages, a patient with many events would add page faults. */
-static bool reserve_arena(Machine *machine, size_t size_bytes) {
+bool reserve_arena(Machine *machine) {
     Arena *arena = &machine->arena;
+    size_t size_bytes = machine->max_batch_bytes;
     if (size_bytes <= arena->size_bytes) return true;
     release_arena(arena);
     size_bytes = MAX(size_bytes + -size_bytes % HUGE_PAGE_BYTES, MIN_ARENA_BYTES);
@@ -202,56 +203,15 @@ static bool run_batch(Machine *machine, size_t first_patient, size_t stop_patien
     return run_vectors(machine, segment_bytes, size_bytes);
 }
 
-/* Each call from outside returns through this, so that a stop always takes the same time. */
-static bool check_stop(Machine *machine, bool is_complete) {
-    if (!is_stop_requested(&machine->context)) return is_complete;
-    release_runs(machine);
-    finish_stop(machine);
-    return false;
+bool run_block(Machine *machine, size_t block) {
+    machine->context.block = block;
+    return run_batch(machine, 0, BLOCK_PATIENTS);
 }
 
-static bool start_blocks(void *state) {
-    Machine *machine = state;
-    /* The limit grows with the largest patient, who then causes less than one more batch on
-     * average. No size here depends on the store's events, and the arena never grows later. */
+/* The limit grows with the largest patient, who then causes less than one more batch on average.
+ * No size here depends on the store's events, and the arena never grows later. */
+void scale_batch_limit(Machine *machine) {
     size_t patient_bytes = measure_largest_patient(machine), limit = machine->max_batch_bytes;
-    size_t max_run_count = limit; /* It is random, so no single run can cause another listing. */
     limit += MIN(patient_bytes, MAX_SCALING_BYTES) * limit / BATCH_BYTES_PER_PATIENT;
     machine->max_batch_bytes = patient_bytes + limit;
-    if (!reserve_arena(machine, machine->max_batch_bytes)) return false;
-    start_padding(machine);
-    return check_stop(machine, bind_codes(machine, max_run_count));
-}
-
-static bool run_block_range(Machine *machine, size_t first_block, size_t stop_block) {
-    for (size_t block = first_block; block < MIN(stop_block, machine->block_count); block++) {
-        if (block % machine->listed_block_count == 0 && !list_runs(machine, block)) return false;
-        machine->context.block = block;
-        if (!run_batch(machine, 0, BLOCK_PATIENTS)) return false;
-    }
-    return true;
-}
-
-static bool finish_blocks(void *state) {
-    finish_padding(state);
-    return check_stop(state, true);
-}
-
-bool run_blocks(Machine *machine) {
-    return start_blocks(machine) &&
-           check_stop(machine, run_block_range(machine, 0, machine->block_count)) &&
-           finish_blocks(machine);
-}
-
-/* A block of store/scan has BLOCK_CHUNKS blocks of events. */
-static bool fill_block(void *state, size_t block_index) {
-    Machine *machine = state;
-    for (Step *step = machine->steps; step < machine->steps + machine->step_count; step++)
-        if (step->is_streamed) memset(step->buffer, 0, step->buffer_size_bytes);
-    size_t first_block = block_index * BLOCK_CHUNKS;
-    return check_stop(machine, run_block_range(machine, first_block, first_block + BLOCK_CHUNKS));
-}
-
-BlockSource create_block_source(Machine *machine) {
-    return (BlockSource){machine, start_blocks, fill_block, finish_blocks};
 }

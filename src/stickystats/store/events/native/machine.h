@@ -65,8 +65,10 @@ typedef struct {
     const uint64_t *code_starts; /* [code_count + 2]: the first run of each ordinal. */
     const Run *runs;
     size_t run_count;
-    uint32_t *block_starts; /* [block + 1]: indexes into `run_indexes`, for the listed blocks. */
-    uint32_t *run_indexes;  /* Its allocation also holds batch_runs and previous_runs. */
+    const uint8_t *mapping; /* It has the table's blocks. */
+    size_t mapping_size_bytes;
+    uint32_t *run_indexes; /* Of the block. Its allocation also holds batch_runs and previous_runs. */
+    size_t block_run_count, run_capacity;
     const uint64_t *column_offsets; /* [block][column]. The first columns have the segments. */
     size_t index_number, column_count;
     bool reads_codes;
@@ -77,8 +79,9 @@ typedef struct {
 
 /* What the kernels of one stage share. */
 typedef struct {
-    const uint8_t *mapping;
+    const uint8_t *mapping; /* It has the dictionary, or in a synthetic batch every column. */
     size_t mapping_size_bytes;
+    size_t output_block; /* The position of `block` in a streamed output. */
     size_t block, first_patient, stop_patient; /* The patients count from the block's start. */
     size_t offset, length;                     /* Of the tile in its domain. */
     bool is_last_tile;
@@ -86,7 +89,7 @@ typedef struct {
     size_t first_segment, stop_segment; /* Of the tile. */
     void *scratch;
     const uint64_t *synthetic_offsets; /* Per column, in a batch of padding.c. Otherwise NULL. */
-    /* The thread's CPU time when another thread requested a stop, or 0. See stopping.py. */
+    /* The calling thread's CPU time when another thread requested a stop, or 0. See stopping.py. */
     const int64_t *stop_requested_at_ns;
 } Context;
 
@@ -112,7 +115,7 @@ struct Step {
     int64_t parameters[MAX_PARAMETERS];
     void *buffer;
     size_t buffer_size_bytes;
-    bool is_streamed; /* Whether `buffer` is an output that has only BLOCK_CHUNKS blocks. */
+    bool is_streamed; /* Whether `buffer` is an output that has one range of blocks at a time. */
     int64_t carry; /* A kernel's state between tiles. */
     size_t domain, stage, slot;
 };
@@ -154,20 +157,27 @@ typedef struct {
                             uint32_t **cursor, const uint32_t *stop);
 } KernelSet;
 
-/* See padding.c. */
+/* The form of a synthetic batch. See padding.c. */
+typedef struct {
+    size_t event_count; /* Per scan, in 65,536ths of the most that one patient can have. */
+    size_t segment_length;
+    size_t scan_share; /* In 256ths. */
+    bool is_scattered; /* As for many codes. */
+    bool has_many_patients;
+} Shape;
+
 typedef struct {
     const uint8_t *bytes; /* PADDING_BYTES of random column values. */
     uint64_t state;       /* Of the random generator. */
-    double time_s;        /* The CPU time that is left. */
-    double max_batch_time_s;
-    double stop_duration_s;
+    Shape shape;
+    size_t repeat_count; /* The batches that are left with `shape`. */
 } Padding;
 
+/* The state of one thread. All threads of an evaluation share `searches` and the steps' buffers. */
 typedef struct {
     const KernelSet *kernel_set;
     Context context;
     size_t value_bytes, block_count, max_batch_bytes;
-    size_t listed_block_count; /* The blocks whose runs are in `run_indexes` at a time. */
     size_t max_segment_count; /* Of one patient, in all scans together. */
     size_t domain_count, step_count, constant_count, stage_count, slot_count;
     size_t code_count, search_count;
@@ -191,19 +201,16 @@ extern uint8_t set_bit_indexes[256][8];
  * So has `last_positions`, which is a workspace. */
 void schedule_steps(Machine *machine, size_t *last_positions);
 
-/* Processes all blocks, at a random time within the padding. Needs no GIL. */
-bool run_blocks(Machine *machine);
-/* Does the same in steps, for a scan of the outputs. */
-BlockSource create_block_source(Machine *machine);
-void start_padding(Machine *machine);
-void finish_padding(Machine *machine);
-/* Pads until stop_duration_s after the request for a stop. */
-void finish_stop(Machine *machine);
-/* Runs the searches, and sets listed_block_count so that about `max_run_count` runs are listed. */
-bool bind_codes(Machine *machine, size_t max_run_count);
-/* Lists each scan's runs from `first_block`. Call release_runs in either case. */
-bool list_runs(Machine *machine, size_t first_block);
-void release_runs(Machine *machine);
+/* Raises max_batch_bytes for the largest patient. */
+void scale_batch_limit(Machine *machine);
+bool reserve_arena(Machine *machine);
+/* Needs the block's runs in each scan. Returns false for a damaged store or a stop. */
+bool run_block(Machine *machine, size_t block);
+
+/* Returns a number below `stop`, which is at most 2^32. */
+size_t sample_below(Padding *padding, size_t stop);
+/* It ends within one kernel call once `*abort_flag` is not 0. */
+void run_synthetic_batch(Machine *machine, const int64_t *abort_flag);
 
 /* A batch resets the arena, lists its segments there, sets the domains' lengths, measures the
  * vectors and runs them. */
@@ -221,12 +228,13 @@ INLINE bool is_stop_requested(const Context *context) {
 /* Returns NULL unless MAX_READ_BYTES can be read at each of the first `length` values. */
 INLINE const uint8_t *locate_column(const Context *context, const Scan *scan, size_t column,
                                     size_t width, size_t length) {
-    uint64_t offset = context->synthetic_offsets
+    bool is_synthetic = context->synthetic_offsets;
+    uint64_t offset = is_synthetic
                           ? context->synthetic_offsets[column]
                           : scan->column_offsets[context->block * scan->column_count + column];
-    size_t limit = context->mapping_size_bytes;
+    size_t limit = is_synthetic ? context->mapping_size_bytes : scan->mapping_size_bytes;
     bool fits = offset <= limit && length * width / 8 + MAX_READ_BYTES <= limit - offset;
-    return fits ? context->mapping + offset : NULL;
+    return fits ? (is_synthetic ? context->mapping : scan->mapping) + offset : NULL;
 }
 
 INLINE uint64_t read_bits(const uint8_t *bytes, size_t bit) {

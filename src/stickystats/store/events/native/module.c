@@ -3,9 +3,10 @@
 #include <Python.h>
 #include <setjmp.h>
 
-#include "machine.h"
+#include "evaluation.h"
 
 #define ARENA_NAME "stickystats.store.events.arena"
+#define THREAD_GRANT_NAME "stickystats.store.events.thread_grant"
 
 typedef struct {
     size_t length;
@@ -101,10 +102,10 @@ static const Search *get_search(Parser *parser, PyObject *number) {
 }
 
 static Scan parse_scan(Parser *parser, PyObject *fields) {
-    PyObject *search, *code_starts, *runs, *offsets;
+    PyObject *search, *code_starts, *runs, *offsets, *mapping;
     unsigned char index_number, column_count;
-    REQUIRE(PyArg_Parse(fields, "(OOOObb)", &search, &code_starts, &runs, &offsets, &index_number,
-                        &column_count));
+    REQUIRE(PyArg_Parse(fields, "(OOOObbO)", &search, &code_starts, &runs, &offsets, &index_number,
+                        &column_count, &mapping));
     size_t size_bytes, block_count = parser->machine.block_count;
     Scan scan = {.index_number = index_number, .column_count = column_count};
     if (search != Py_None) scan.search = &get_search(parser, search)->lookup;
@@ -114,7 +115,10 @@ static Scan parse_scan(Parser *parser, PyObject *fields) {
     REQUIRE(size_bytes == 8 * (parser->machine.code_count + 2));
     REQUIRE(scan.runs = parse_buffer(parser, runs, PyBUF_SIMPLE, &size_bytes));
     scan.run_count = MIN(size_bytes / sizeof(Run), UINT32_MAX);
-    scan.block_starts = ALLOCATE(uint32_t, block_count + 1);
+    scan.mapping = parser->machine.context.mapping;
+    scan.mapping_size_bytes = parser->machine.context.mapping_size_bytes;
+    if (mapping != Py_None)
+        scan.mapping = parse_buffer(parser, mapping, PyBUF_SIMPLE, &scan.mapping_size_bytes);
     return scan;
 }
 
@@ -223,9 +227,53 @@ static PyObject *create_arena(PyObject *module, PyObject *unused) {
     return capsule;
 }
 
+static void destroy_thread_grant(PyObject *capsule) {
+    ThreadGrant *grant = PyCapsule_GetPointer(capsule, THREAD_GRANT_NAME);
+    pthread_mutex_destroy(&grant->mutex);
+    free(grant);
+}
+
+static PyObject *create_thread_grant(PyObject *module, PyObject *unused) {
+    (void)module, (void)unused;
+    ThreadGrant *grant = malloc(sizeof *grant);
+    if (!grant) return PyErr_NoMemory();
+    *grant = (ThreadGrant){.mutex = PTHREAD_MUTEX_INITIALIZER};
+    PyObject *capsule = PyCapsule_New(grant, THREAD_GRANT_NAME, destroy_thread_grant);
+    if (!capsule) free(grant);
+    return capsule;
+}
+
+static PyObject *grant_workers(PyObject *module, PyObject *arguments) {
+    (void)module;
+    PyObject *capsule;
+    unsigned char worker_count;
+    if (!PyArg_ParseTuple(arguments, "Ob", &capsule, &worker_count)) return NULL;
+    ThreadGrant *grant = PyCapsule_GetPointer(capsule, THREAD_GRANT_NAME);
+    if (!grant) return NULL;
+    PyThreadState *thread_state = PyEval_SaveThread();
+    raise_worker_count(grant, worker_count);
+    PyEval_RestoreThread(thread_state);
+    Py_RETURN_NONE;
+}
+
+/* A Python callable, and the exception that it raised. */
+typedef struct {
+    PyObject *function, *type, *value, *traceback;
+} Loader;
+
+static bool call_loader(void *state, size_t block) {
+    Loader *loader = state;
+    PyGILState_STATE gil_state = PyGILState_Ensure();
+    PyObject *result = PyObject_CallFunction(loader->function, "n", (Py_ssize_t)block);
+    if (!result) PyErr_Fetch(&loader->type, &loader->value, &loader->traceback);
+    Py_XDECREF(result);
+    PyGILState_Release(gil_state);
+    return result;
+}
+
 /* Its exception, if any, stays set. */
-static void call_scanner(Machine *machine, PyObject *scan_blocks) {
-    BlockSource source = create_block_source(machine);
+static void call_scanner(Evaluation *evaluation, PyObject *scan_blocks) {
+    BlockSource source = create_block_source(evaluation);
     PyObject *capsule = PyCapsule_New(&source, BLOCK_SOURCE_NAME, NULL);
     if (!capsule) return;
     PyObject *result = PyObject_CallOneArg(scan_blocks, capsule);
@@ -234,15 +282,20 @@ static void call_scanner(Machine *machine, PyObject *scan_blocks) {
     Py_DECREF(capsule);
 }
 
-static void run_machine(Machine *machine, Arena *arena, PyObject *scan_blocks) {
+static void run_evaluation(Evaluation *evaluation, Arena *arena, PyObject *scan_blocks,
+                           PyObject *load_block) {
+    Machine *machine = evaluation->caller.machine;
+    Loader loader = {.function = load_block};
+    if (load_block != Py_None) evaluation->load_block = call_loader, evaluation->loader = &loader;
     machine->arena = *arena, *arena = (Arena){0};
-    if (scan_blocks != Py_None) call_scanner(machine, scan_blocks);
+    if (scan_blocks != Py_None) call_scanner(evaluation, scan_blocks);
     PyThreadState *thread_state = PyEval_SaveThread();
-    bool is_complete = scan_blocks != Py_None || run_blocks(machine);
-    release_runs(machine);
+    bool is_complete = scan_blocks != Py_None || run_blocks(evaluation);
+    release_evaluation(evaluation);
     PyEval_RestoreThread(thread_state);
     *arena = machine->arena;
-    if (machine->is_out_of_memory) PyErr_NoMemory();
+    if (loader.type) PyErr_Restore(loader.type, loader.value, loader.traceback);
+    else if (machine->is_out_of_memory || evaluation->is_out_of_memory) PyErr_NoMemory();
     else if (!is_complete) PyErr_SetString(PyExc_ValueError, "an event index is out of range");
 }
 
@@ -250,15 +303,18 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *instruction_set;
     Py_buffer mapping, padding_bytes, stop_request;
-    double padding_time_s, stop_duration_s;
+    double padding_time_s, stop_duration_s, binding_time_s, final_time_s, final_ratio;
     unsigned long long seed;
     unsigned value_bytes, block_count, max_segment_count, max_batch_bytes;
-    PyObject *capsule, *dictionary, *domains, *steps, *scan_blocks = Py_None;
-    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dKy*d|O", &capsule, &instruction_set,
+    unsigned range_count, range_length;
+    unsigned char max_worker_count;
+    PyObject *capsule, *dictionary, *domains, *steps, *scan_blocks, *load_block, *grant_capsule;
+    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dKy*dO(II)O(Obddd)", &capsule, &instruction_set,
                           &value_bytes, &mapping, &block_count, &PyList_Type, &domains,
                           &PyList_Type, &steps, &max_segment_count, &max_batch_bytes, &dictionary,
                           &padding_bytes, &padding_time_s, &seed, &stop_request, &stop_duration_s,
-                          &scan_blocks))
+                          &scan_blocks, &range_count, &range_length, &load_block, &grant_capsule,
+                          &max_worker_count, &binding_time_s, &final_time_s, &final_ratio))
         return NULL;
     Parser parser = {
         .is_streamed = scan_blocks != Py_None,
@@ -269,16 +325,30 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
                     .block_count = block_count,
                     .max_segment_count = max_segment_count,
                     .max_batch_bytes = max_batch_bytes,
-                    .padding = {padding_bytes.buf, seed, padding_time_s, 0, stop_duration_s},
+                    .padding = {.bytes = padding_bytes.buf, .state = seed},
                     .kernel_set = find_kernels(instruction_set, value_bytes)}};
     Arena *arena = PyCapsule_GetPointer(capsule, ARENA_NAME);
+    Evaluation evaluation = {.caller = {.machine = &parser.machine},
+                             .grant = PyCapsule_GetPointer(grant_capsule, THREAD_GRANT_NAME),
+                             .max_worker_count = max_worker_count,
+                             .range_count = range_count,
+                             .range_block_count = (size_t)range_length * BLOCK_CHUNKS,
+                             .delay_ns = 1e9 * padding_time_s,
+                             .binding_ns = 1e9 * binding_time_s,
+                             .final_ns = 1e9 * final_time_s,
+                             .final_ratio = final_ratio,
+                             .stop_duration_ns = 1e9 * stop_duration_s};
     if (padding_bytes.len != PADDING_BYTES)
         PyErr_Format(PyExc_ValueError, "padding_bytes has %zd bytes, expected %zu",
                      padding_bytes.len, PADDING_BYTES);
     else if (stop_request.len != 8 || (uintptr_t)stop_request.buf % 8)
         PyErr_SetString(PyExc_ValueError, "stop_request must be one aligned int64");
-    else if (arena && parse_program(&parser, dictionary, domains, steps))
-        run_machine(&parser.machine, arena, scan_blocks);
+    else if (!range_count || !range_length)
+        PyErr_SetString(PyExc_ValueError, "range_count and range_length must be positive");
+    else if (load_block != Py_None && max_worker_count)
+        PyErr_SetString(PyExc_ValueError, "with load_block, max_worker_count must be 0");
+    else if (arena && evaluation.grant && parse_program(&parser, dictionary, domains, steps))
+        run_evaluation(&evaluation, arena, scan_blocks, load_block);
     for (void **allocation; (allocation = parser.allocations); free(allocation))
         parser.allocations = *allocation;
     PyBuffer_Release(&mapping);
@@ -319,6 +389,8 @@ static PyObject *pack_values(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"create_arena", create_arena, METH_NOARGS, NULL},
+    {"create_thread_grant", create_thread_grant, METH_NOARGS, NULL},
+    {"grant_workers", grant_workers, METH_VARARGS, NULL},
     {"run_program", run_program, METH_VARARGS, NULL},
     {"get_instruction_sets", get_instruction_sets, METH_NOARGS, NULL},
     {"pack_values", pack_values, METH_VARARGS, NULL},
@@ -333,6 +405,8 @@ PyMODINIT_FUNC PyInit__events(void) {
         for (size_t bits = byte, count = 0; bits; bits &= bits - 1)
             set_bit_indexes[byte][count++] = (uint8_t)__builtin_ctzl(bits);
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddIntMacro(module, PADDING_BYTES)) Py_CLEAR(module);
+    if (module && (PyModule_AddIntMacro(module, PADDING_BYTES) ||
+                   PyModule_AddIntMacro(module, MAX_WORKER_COUNT)))
+        Py_CLEAR(module);
     return module;
 }

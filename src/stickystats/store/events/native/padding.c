@@ -1,9 +1,8 @@
-/* Spends a scan's delay on running its program for synthetic patients.
+/* Runs a program for synthetic patients, which is how tasks.c spends a scan's delay.
  *
  * Other work on the machine is slowed by a scan, through shared cores, caches and memory. A sleep
  * or an empty loop would slow it differently, and so show when the scan ends. */
 #include <string.h>
-#include <time.h>
 
 #include "machine.h"
 
@@ -12,22 +11,8 @@
 /* A column starts in the first half of the padding's bytes, and has values of up to 8 bytes. */
 #define POSITION_COUNT (PADDING_BYTES / 2 / 8 - MAX_READ_BYTES)
 
-typedef struct {
-    size_t event_count; /* Per scan, in 65,536ths of the most that one patient can have. */
-    size_t segment_length;
-    size_t scan_share; /* In 256ths. */
-    bool is_scattered; /* As for many codes. */
-    bool has_many_patients;
-} Shape;
-
-static double get_cpu_time_s(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-    return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec;
-}
-
-/* A linear congruential generator. Returns a number below `stop`, which is at most 2^32. */
-static size_t sample_below(Padding *padding, size_t stop) {
+/* A linear congruential generator. */
+size_t sample_below(Padding *padding, size_t stop) {
     padding->state = padding->state * 6364136223846793005u + 1442695040888963407u;
     return (padding->state >> 32) * stop >> 32;
 }
@@ -89,62 +74,23 @@ static size_t create_batch(Machine *machine, Shape shape) {
     return (size_t)(cursor - first) * sizeof *first;
 }
 
-/* Returns the CPU time that it took. It starts no batch that is likely to end after `max_time_s`. */
-static double run_synthetic_batches(Machine *machine, double max_time_s) {
+void run_synthetic_batch(Machine *machine, const int64_t *abort_flag) {
     Padding *padding = &machine->padding;
+    if (!padding->repeat_count) { /* With a new shape per batch, a long probe would average them. */
+        padding->shape = sample_shape(padding);
+        padding->repeat_count = MAX_REPEAT_COUNT / (1 + sample_below(padding, MAX_REPEAT_COUNT));
+    }
+    padding->repeat_count--;
     uint64_t offsets[MAX_COLUMN_COUNT];
+    FOR_EACH(column, MAX_COLUMN_COUNT) offsets[column] = sample_below(padding, PADDING_BYTES / 2);
     Context context = machine->context;
-    /* The range of patients is empty, so no output is written. */
     machine->context = (Context){.mapping = padding->bytes,
                                  .mapping_size_bytes = PADDING_BYTES,
                                  .synthetic_offsets = offsets,
-                                 .stop_requested_at_ns = context.stop_requested_at_ns};
-    double start_s = get_cpu_time_s(), time_s = 0;
-    Shape shape = {0};
-    for (size_t repeat_count = 0;
-         time_s + padding->max_batch_time_s < max_time_s && !is_stop_requested(&context);
-         repeat_count--) {
-        if (!repeat_count) { /* With a new shape per batch, a long probe would average them out. */
-            shape = sample_shape(padding);
-            repeat_count = MAX_REPEAT_COUNT / (1 + sample_below(padding, MAX_REPEAT_COUNT));
-        }
-        FOR_EACH(column, MAX_COLUMN_COUNT)
-            offsets[column] = sample_below(padding, PADDING_BYTES / 2);
-        reset_arena(&machine->arena);
-        size_t segment_bytes = create_batch(machine, shape);
-        size_t size_bytes = segment_bytes + measure_vectors(machine);
-        if (size_bytes <= machine->max_batch_bytes) run_vectors(machine, segment_bytes, size_bytes);
-        double batch_time_s = get_cpu_time_s() - start_s - time_s;
-        padding->max_batch_time_s = MAX(padding->max_batch_time_s, batch_time_s);
-        time_s += batch_time_s;
-    }
+                                 .stop_requested_at_ns = abort_flag};
+    reset_arena(&machine->arena);
+    size_t segment_bytes = create_batch(machine, padding->shape);
+    size_t size_bytes = segment_bytes + measure_vectors(machine);
+    if (size_bytes <= machine->max_batch_bytes) run_vectors(machine, segment_bytes, size_bytes);
     machine->context = context;
-    return time_s;
-}
-
-void start_padding(Machine *machine) {
-    Padding *padding = &machine->padding;
-    double share = (double)sample_below(padding, 1 << 30) / (1 << 30);
-    if (padding->time_s > 0)
-        padding->time_s -= run_synthetic_batches(machine, share * padding->time_s);
-}
-
-void finish_padding(Machine *machine) {
-    if (machine->padding.time_s <= 0) return;
-    double stop_s = get_cpu_time_s() + machine->padding.time_s;
-    run_synthetic_batches(machine, machine->padding.time_s);
-    /* A whole number of equal batches would leave the scan's duration as the remainder. */
-    while (get_cpu_time_s() < stop_s && !is_stop_requested(&machine->context)) continue;
-}
-
-void finish_stop(Machine *machine) {
-    static const int64_t no_request = 0;
-    const int64_t *requested_at_ns = machine->context.stop_requested_at_ns;
-    double duration_s = machine->padding.stop_duration_s;
-    double stop_s = 1e-9 * (double)*requested_at_ns + duration_s;
-    machine->context.stop_requested_at_ns = &no_request;
-    run_synthetic_batches(machine, stop_s - duration_s / 2 - get_cpu_time_s());
-    release_arena(&machine->arena); /* Its duration depends on the pages that the scan touched. */
-    while (get_cpu_time_s() < stop_s) continue;
-    machine->context.stop_requested_at_ns = requested_at_ns;
 }

@@ -11,7 +11,7 @@ INLINE Lanes decode_ordinals(Lanes ordinals, Value minimum, Value null_ordinal) 
 /* Returns the tile's first word of the lowest plane, or NULL. The first parameter counts planes. */
 INLINE uint32_t *locate_planes(const Step *step, const Context *context) {
     size_t plane_count = (size_t)step->parameters[0];
-    size_t block = step->is_streamed ? context->block % BLOCK_CHUNKS : context->block;
+    size_t block = step->is_streamed ? context->output_block : context->block;
     if (step->domain != 0 || plane_count - 1 >= VALUE_BITS ||
         (block + 1) * plane_count * CHUNK_BYTES > step->buffer_size_bytes)
         return NULL;
@@ -125,6 +125,8 @@ INLINE void store_tile(const Step *step, const Context *context, size_t plane_co
 KERNEL(write_planes) {
     uint32_t *words = locate_planes(step, context);
     if (!words) return false;
+    /* A synthetic batch sets no bit, but its stores would undo those of another thread. */
+    if (context->synthetic_offsets) words = context->scratch;
     size_t plane_count = (size_t)step->parameters[0];
     bool is_whole_block = context->stop_patient - context->first_patient == BLOCK_PATIENTS;
     if (is_whole_block && plane_count == 1) store_tile(step, context, 1, true, words);

@@ -27,14 +27,14 @@ INLINE uint32_t find_patient(StoredIndex index, Run run, size_t patient) {
 /* Sets the scan's batch_runs. Returns their number of segments, or SIZE_MAX for a damaged store. */
 INLINE size_t select_runs(const Context *context, Scan *scan, StoredIndex index,
                           size_t *batch_run_count) {
-    const uint32_t *run_indexes = scan->run_indexes + scan->block_starts[context->block];
-    size_t run_count = scan->block_starts[context->block + 1] - scan->block_starts[context->block];
+    const uint32_t *run_indexes = scan->run_indexes;
+    size_t run_count = scan->block_run_count;
     /* Adjacent runs become one, unless a kernel or a later batch needs them apart. */
     bool joins_runs =
         context->stop_patient - context->first_patient == BLOCK_PATIENTS && !scan->reads_codes;
     size_t previous_stop = SIZE_MAX, count = 0;
     size_t item_count =
-        (size_t)(context->mapping + context->mapping_size_bytes - MAX_READ_BYTES - index.bytes) /
+        (size_t)(scan->mapping + scan->mapping_size_bytes - MAX_READ_BYTES - index.bytes) /
         index.item_bytes;
     size_t segment_count = 0;
     FOR_EACH(number, run_count) {
