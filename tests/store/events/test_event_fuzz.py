@@ -61,6 +61,7 @@ TEXTS = [
     "count(points a WHERE a.source_code IN ('11', '12') OR a.code = '20' AND a.x > 0)",
     "last(points a WHERE a.source_code = '11').start",
     "count(spans a WHERE has_code(a.code, some) OR a.n IN (-3, 0, 2, 4)) * 10000000000 + n",
+    "count_distinct((points a WHERE exists(spans[one] b WHERE b.start < a.start)).code)",
     "year(last(points[some] a WHERE a.start <= a.period_end).day)",
 ]
 
@@ -146,7 +147,7 @@ def test_invalid_programs(store, monkeypatch):
         arguments, padding = arguments[:10], arguments[10:]
         for _ in range(generator.choice([1, 1, 3])):
             arguments = mutate_leaf(arguments, generator)
-        domains = [(*domain[:2], min(domain[2], 65_535)) for domain in arguments[5]]
+        domains = [(*item[:2], min(item[2], 65_535), *item[3:]) for item in arguments[5]]
         # Larger sizes would only reserve memory, which takes time.
         sizes = [size % 65_536 for size in arguments[7:9]]
         return run_program(*arguments[:5], domains, arguments[6], *sizes, arguments[9], *padding)

@@ -121,6 +121,25 @@ def test_only_the_events_of_a_requested_code_add_work(count_work, tmp_path_facto
     assert 1.8 * added_counts[0] < added_counts[1] < 2.2 * added_counts[0]
 
 
+def test_a_semi_join_only_selects_the_events_of_a_patient_without_a_required_code(
+    count_work, tmp_path_factory
+):
+    window = "spans[one] b WHERE b.start BETWEEN a.start - 2 AND a.start"
+    nodes = compile_texts(SCHEMA, [f"count(points[some] a WHERE exists({window}))"])
+    point, span = (next(it for row in PATIENTS for it in row[name]) for name in ("points", "spans"))
+
+    def count_blocks(span_code, point_count):
+        events = {"points": [point | {"code": "11"}] * point_count}
+        events["spans"] = [span | {"code": span_code}]
+        with mock.patch.object(ordering, "shuffle_positions"):
+            patients = [PATIENTS[0] | events, *PATIENTS[1:]]
+            store = PatientStore(SCHEMA, patients, tmp_path_factory.mktemp("store"))
+        return count_work(store, nodes)[0].basic_block_count
+
+    added_counts = [count_blocks(code, 400) - count_blocks(code, 1) for code in ("91", "11")]
+    assert 0 < 10 * added_counts[0] < added_counts[1]
+
+
 def test_the_delay_runs_the_kernels_and_reads_no_event(counter, count_work, stores, monkeypatch):
     nodes = compile_texts(SCHEMA, ["count(eras(points[some], 1))"])
     work, results = count_work(stores[0], nodes)

@@ -8,6 +8,7 @@ the scans that include it. The costliest patient has `max_events` of the costlie
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import cache
 from typing import NamedTuple
 
 from stickystats.query.errors import TooCostly
@@ -22,7 +23,7 @@ from stickystats.query.events.planning.domains import (
     count_patient_segments,
     get_max_weight,
 )
-from stickystats.query.events.planning.planner import plan_programs
+from stickystats.query.events.planning.variants import add_semi_joins, plan_variants
 from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.schema.model import DEFAULT_MAX_EVENTS, Schema
 
@@ -46,7 +47,12 @@ ROW_CODE_WORK = 62.0  # Per code of a `codes` column, and set.
 _SEARCH_STEP_WORK = 0.9  # Per element.
 # Per segment. The first is selecting it. A short one also misses the caches in each column.
 _SELECTION_WORK, _SUPPORT_WORK, _COLUMN_MISS_WORK = 3.0, 1.0, 8.0
-_RUN_WORK, _LATER_INDEX_WORK = 45.0, 6.0  # A later index is read without vector instructions.
+_RUN_WORK = 45.0
+# A later index is read without vector instructions. Like a scan with a source, it can have a short
+# segment per event, and no run's work that would cover the slowest of their cache misses.
+_SCATTERED_SEGMENT_WORK = 6.0
+# Semi-joins lengthen the delay by at most this, and can shorten the real scan many times.
+_MAX_SEMI_JOIN_WORK_RATIO = 1.25
 
 
 class _KernelWork(NamedTuple):
@@ -95,11 +101,26 @@ _KERNEL_WORKS = {
 def plan_program(
     outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
 ) -> list[Vector]:
-    """Return the result of `plan_programs` with the least work. A merged scan can cost more."""
-    programs = plan_programs(outputs, schema, max_code_count)
-    if len(programs) == 1:
-        return programs[0]
-    return min(programs, key=lambda program: get_patient_work(program, schema))
+    """Return the variant with the least work, or the same with semi-joins if those add little.
+
+    A merged scan can cost more. So can semi-joins, where filters then no longer share a scan.
+    """
+    variants = plan_variants(outputs, schema, max_code_count)
+    get_cost = cache(lambda index: _get_cost(variants[index].program, schema))
+    index = min(range(len(variants)), key=get_cost) if variants[1:] else 0
+    if joined := add_semi_joins(outputs, schema, variants[index]):
+        is_refused, work = get_cost(index)
+        if _get_cost(joined.program, schema) <= (is_refused, work * _MAX_SEMI_JOIN_WORK_RATIO):
+            return joined.program
+    return variants[index].program
+
+
+def _get_cost(program: list[Vector], schema: Schema) -> tuple[bool, float]:
+    """Return whether `program` exceeds a limit, and its work. Lower is better."""
+    try:
+        return False, _check_program(program, schema)
+    except TooCostly:
+        return True, get_patient_work(program, schema)
 
 
 def get_patient_work(program: list[Vector], schema: Schema) -> float:
@@ -149,13 +170,17 @@ def _get_works(program: list[Vector], schema: Schema) -> tuple[float, float]:
         if domain.table:
             segment_work = _SELECTION_WORK + segment_works[domain]
             segment_work += _SEGMENT_RELOAD_WORK * (len(domains) > _CACHED_SCAN_COUNT)
-            short_work = segment_work + miss_works[domain] + _LATER_INDEX_WORK * domain.index_number
-            fixed_work += _SCAN_WORK + 2 * _get_search_work(domain.bounds or (), schema)
+            is_scattered = miss_works[domain] > 0 if domain.source else domain.index_number > 0
+            short_work = segment_work + miss_works[domain] + _SCATTERED_SEGMENT_WORK * is_scattered
+            fixed_work += _SCAN_WORK
             if (short_count := domain.count_short_segments()) is None:
                 event_works[domain] += short_work  # Each event can be a segment.
             else:
                 event_works[domain] += segment_work / SEGMENT_LENGTH
                 fixed_work += short_count * short_work
+            if domain.source:
+                continue
+            fixed_work += 2 * _get_search_work(domain.bounds or (), schema)
             if (run_count := domain.count_runs()) is None:
                 event_works[domain] += _RUN_WORK
             else:
@@ -184,7 +209,10 @@ def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: b
 def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
     """Return the work that one patient can cause. Raises TooCostly for any limit on the cost."""
     nodes = {node.column_name: node for node in outputs}
-    program = plan_program(nodes, schema, limits.MAX_PLANNED_CODES)
+    return _check_program(plan_program(nodes, schema, limits.MAX_PLANNED_CODES), schema)
+
+
+def _check_program(program: list[Vector], schema: Schema) -> int:
     fixed_work, event_work = _get_works(program, schema)
     work = math.ceil(fixed_work + event_work * schema.max_events)
     advice = (

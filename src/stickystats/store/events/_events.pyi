@@ -28,7 +28,7 @@ def run_program(
     value_bytes: int,
     mapping: mmap,
     block_count: int,
-    domains: list[tuple[_Scan | None, tuple[int, ...], int]],
+    domains: list[tuple[_Scan | None, tuple[int, ...], int, int]],
     steps: list[tuple[str, int, tuple[int, ...], tuple[int, ...], object]],
     max_segment_count: int,
     max_batch_bytes: int,
@@ -49,9 +49,10 @@ def run_program(
     Raises ValueError for an invalid program or a damaged `mapping`.
 
     `domains` start at number 1, and each is (scan or None, parts or support, most elements per
-    patient). A scan is (search number or None, code starts, runs, column offsets, index number,
-    column count). A step is (kernel, domain, earlier steps, parameters, buffer or search number or
-    None). `dictionary` is (text offsets, searches), and a search is (bounds, random shift).
+    patient, source or 0). A scan is (search number or None, code starts, runs, column offsets,
+    index number, column count). A step is (kernel, domain, earlier steps, parameters, buffer or
+    search number or None). `dictionary` is (text offsets, searches), and a search is (bounds,
+    random shift).
 
     The call also spends `padding_time_s` of CPU time on synthetic patients, whose values are the
     PADDING_BYTES of `padding_bytes`.

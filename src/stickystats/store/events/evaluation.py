@@ -131,6 +131,7 @@ class EventEvaluation:
                     self._describe_scan(domain) if domain.table else None,
                     tuple([domains[part] for part in domain.parts or domain.support]),
                     min(domain.max_count, MAX_INDEX),
+                    domains[domain.source] if domain.source else 0,
                 )
                 for domain in list(domains)[1:]
             ],
@@ -146,7 +147,7 @@ class EventEvaluation:
             partial(scan_blocks, self._outputs) if scan_blocks else None,
         )
         bound_count = sum(len(bounds) for bounds in self._search_numbers)
-        bound_count += sum(len(domain.bounds or ()) for domain in domains)
+        bound_count += sum(len(domain.bounds or ()) for domain in domains if not domain.source)
         worker_padding = get_worker_padding(
             plan.patient_time_s * options.is_delayed, self._row_count, bound_count
         )
@@ -188,7 +189,8 @@ class EventEvaluation:
         return self._tables.text_offsets, searches
 
     def _describe_scan(self, scan: Domain) -> tuple[object, ...]:
-        search_number = None if scan.bounds is None else self._add_search(scan.bounds)
+        bounds = () if scan.source else scan.bounds
+        search_number = None if bounds is None else self._add_search(bounds)
         key = (scan.table or "", scan.index_number)
         if (stream := self._stream) and scan.table in stream.names:
             return search_number, *stream.tables.indexes[key], stream.mapping

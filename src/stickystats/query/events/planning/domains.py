@@ -4,7 +4,9 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from itertools import accumulate
+from operator import and_
 
 from stickystats.query.errors import TooCostly
 
@@ -13,9 +15,10 @@ SEGMENT_LENGTH = 8  # The most events that the store lists under one patient and
 _MAX_SUMMED_SCANS = 4  # For so few, finding their overlap costs more than it saves.
 _HASHED_CODES_PER_UNIT = 16
 CodeBounds = tuple[bytes, ...]  # As `Expansion.bounds`.
+ScanKey = tuple[str, int, CodeBounds | None]
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class Domain:
     """A scan of the events of `table`, a concatenation of `parts`, or else the patients.
 
@@ -30,6 +33,13 @@ class Domain:
     code_count: int | None = None  # That a scan selects, or None without a limit.
     support: "Support" = ()
     parts: tuple["Domain", ...] = ()
+    # A scan of the same codes that has all of this one's events. This one then reads no index.
+    source: "Domain | None" = None
+
+    @property
+    def key(self) -> "ScanKey":
+        """Scans with equal keys differ only in their patients. Hashing one reads its set."""
+        return self.table or "", self.index_number, self.bounds
 
     @property
     def has_one_run(self) -> bool:
@@ -55,6 +65,7 @@ class Domain:
             self.code_count,
             self.support,
             self.parts,
+            self.source,
         )
         return "PATIENTS" if self is PATIENTS else (Domain, fields)
 
@@ -109,6 +120,28 @@ def concatenate_domains(parts: Sequence[Domain], max_events: int, counter: CodeC
     return Domain(max_count, parts=tuple(parts))
 
 
+def assign_sources(domains: list[Domain]) -> None:
+    """Give each scan the last earlier one with its key that has all of its patients, if any.
+
+    `domains` has each one after its support. A set of scans is a bit mask.
+    """
+    scans = sorted([item for item in domains if item.table], key=lambda item: bool(item.support))
+    # The scans that omit no patient of a domain.
+    covering_masks = defaultdict[Domain, int](int)
+    for index, scan in enumerate(scans):
+        for other in scan.support or [PATIENTS]:
+            covering_masks[other] |= 1 << index
+    key_masks = defaultdict[ScanKey, int](int)
+    for index, scan in enumerate(scans):
+        masks = [covering_masks[other] for other in scan.support or [PATIENTS]]
+        mask, key = reduce(and_, masks), scan.key
+        covering_masks[scan] |= mask
+        if source_mask := mask & key_masks[key]:
+            scan.source = scans[source_mask.bit_length() - 1]
+            covering_masks[scan] |= covering_masks[scan.source]
+        key_masks[key] |= 1 << index
+
+
 def count_patient_segments(domains: Iterable[Domain], max_events: int) -> int:
     """Return the most segments that one patient can have in all scans together."""
     counts = {scan: scan.count_short_segments() for scan in domains if scan.table}
@@ -119,24 +152,33 @@ def count_patient_segments(domains: Iterable[Domain], max_events: int) -> int:
 
 def get_max_weight(weights: Mapping[Domain, float]) -> float:
     """Return the greatest total weight of the scans that can have one event in common."""
-    groups = defaultdict[tuple[str, int], list[Domain]](list)
-    for domain in weights:
-        if domain.table:
-            groups[domain.table, domain.index_number].append(domain)
+    groups = defaultdict[tuple[str, int], dict[Domain, float]](dict)
+    for scan, weight in weights.items():
+        while scan.source:  # It has the same codes.
+            scan = scan.source
+        if scan.table:
+            group = groups[scan.table, scan.index_number]
+            group[scan] = group.get(scan, 0) + weight
     totals = defaultdict[str, float](float)
-    for (table, _), scans in groups.items():
-        totals[table] += _sweep_codes(scans, weights) if scans[1:] else weights[scans[0]]
+    for (table, _), group in groups.items():
+        totals[table] += _sweep_codes(group) if len(group) > 1 else sum(group.values())
     return max(totals.values(), default=0)
 
 
-def _sweep_codes(scans: list[Domain], weights: Mapping[Domain, float]) -> float:
-    if all(scan.bounds and scan.code_count for scan in scans):
-        code_lists = [(scan.bounds or ())[::2] for scan in scans]
-        if len(set[bytes]().union(*code_lists)) == sum(map(len, code_lists)):
-            return max(map(weights.__getitem__, scans))
+def _sweep_codes(weights: Mapping[Domain, float]) -> float:
     changes = defaultdict[bytes, float](float)
-    for scan in scans:
-        weight = weights[scan]
+    if all(scan.bounds and scan.code_count for scan in weights):
+        # Without prefixes, only the codes of several sets need a sum.
+        code_lists = {scan: (scan.bounds or ())[::2] for scan in weights}
+        all_codes, shared_codes = set[bytes](), set[bytes]()
+        for codes in code_lists.values():
+            shared_codes.update(all_codes.intersection(codes))
+            all_codes.update(codes)
+        for scan, codes in code_lists.items() if shared_codes else ():
+            for code in shared_codes.intersection(codes):
+                changes[code] += weights[scan]
+        return max([*weights.values(), *changes.values()])
+    for scan, weight in weights.items():
         for bound in (b"",) if scan.bounds is None else scan.bounds:
             changes[bound] += weight
             weight = -weight

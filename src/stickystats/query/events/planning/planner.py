@@ -1,17 +1,20 @@
 """Translates each node of a form into vectors."""
 
 import math
-from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Iterable
 from functools import partial, reduce
 from typing import NamedTuple
 
 from stickystats.query.errors import TooCostly
 from stickystats.query.events import operations as ops
-from stickystats.query.events.limits import MAX_PLANNED_CODES
 from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.planning import existence
-from stickystats.query.events.planning.domains import PATIENTS, CodeBounds, CodeCounter, Support
+from stickystats.query.events.planning.domains import (
+    PATIENTS,
+    CodeBounds,
+    CodeCounter,
+    Support,
+)
 from stickystats.query.events.planning.indexes import (
     OBSERVED_COLUMN,
     get_code_bounds,
@@ -22,6 +25,7 @@ from stickystats.query.events.planning.indexes import (
 )
 from stickystats.query.events.planning.relations import Relation, unite_relations
 from stickystats.query.events.planning.scans import Scanner, get_column_extent
+from stickystats.query.events.planning.semi_joins import Requirements, SupportReducer, is_joinable
 from stickystats.query.events.planning.vectors import (
     FLAGS,
     MAXIMUM,
@@ -40,49 +44,6 @@ from stickystats.query.schema.model import Column, Schema
 _MAX_LAZY_DEPTH = 24  # Deeper nodes are planned in order, which limits the recursion.
 
 
-def plan_programs(
-    outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
-) -> list[list[Vector]]:
-    """Return equivalent programs: one without merged scans, and possibly one with them.
-
-    Each has the vectors that compute and write `outputs`, in an order of evaluation. Raises
-    TooCostly once the first one's CodeCounter exceeds `max_code_count`.
-    """
-    nodes = list(outputs.values())
-    planner = _Planner(schema, nodes, CodeCounter(max_code_count), merges_scans=False)
-    programs = [_build_program(planner, outputs)]
-    if planner.has_mergeable_scans:
-        with suppress(TooCostly):
-            counter = CodeCounter(MAX_PLANNED_CODES)
-            planner = _Planner(schema, nodes, counter, merges_scans=True)
-            programs.append(_build_program(planner, outputs))
-    return programs
-
-
-def _build_program(planner: "_Planner", outputs: Mapping[str, Node]) -> list[Vector]:
-    needed = {planner.write_output(name, node) for name, node in outputs.items()}
-    vectors, sorted_keys = planner.builder.vectors.values(), dict[Vector, Vector]()
-    for vector in reversed(vectors):
-        if vector not in needed:
-            continue
-        match vector.kernel, vector.operands:
-            case "gather_values", (keys, Vector(kernel="sort_indexes") as order) if (
-                order.operands == (keys,)
-            ):
-                sorted_keys[order] = vector
-                needed.add(keys)
-            case _:
-                needed.update(vector.operands)
-    for order, vector in sorted_keys.items():
-        if order not in needed:  # Sorting the keys alone is cheaper.
-            vector.kernel, vector.operands, vector.parameters = (
-                "sort_keys",
-                order.operands,
-                order.parameters,
-            )
-    return [vector for vector in vectors if vector in needed]
-
-
 class _Selection(NamedTuple):
     """The events of `table` that have a code of any of `sets`, by index, and satisfy `terms`."""
 
@@ -92,17 +53,25 @@ class _Selection(NamedTuple):
     support: Support
 
 
-class _Planner:
+class Planner:
     """A method's `scope` has the current events, and its result has one element for each."""
 
     def __init__(
-        self, schema: Schema, outputs: list[Node], code_counter: CodeCounter, merges_scans: bool
+        self,
+        schema: Schema,
+        outputs: list[Node],
+        code_counter: CodeCounter,
+        merges_scans: bool,
+        requirements: Requirements | None = None,
+        max_vector_count: float = math.inf,
     ) -> None:
         nodes = list_nodes(outputs)
         self.builder = builder = VectorBuilder(schema.max_events, code_counter)
         self._schema = schema
-        self._merges_scans = merges_scans
+        self.merges_scans = merges_scans
         self.has_mergeable_scans = False
+        self.scans: dict[Node, Support] = {}  # That served each table, and each filter of one.
+        self._max_vector_count = max_vector_count
         self._values: dict[tuple[Node, object], Vector] = {}
         self._relations: dict[tuple[Node, Support], Relation] = {}
         self._sorted_relations: dict[Relation, Relation] = {}
@@ -117,6 +86,7 @@ class _Planner:
             if node.fields and not self._ordered_nodes.isdisjoint(node.operands):
                 self._ordered_nodes.add(node)
         self._scanner = Scanner(builder, schema, nodes)
+        self._reducer = SupportReducer(self._scanner, requirements or Requirements([], {}))
         self._patients = Relation(
             builder,
             builder.fill_indexes(PATIENTS),
@@ -176,7 +146,7 @@ class _Planner:
     def _select_merges(self, groups: list[list[Node]]) -> list[list[Node]]:
         """Return `groups` with `merges_scans`, and otherwise one group per node."""
         self.has_mergeable_scans |= any(group[1:] for group in groups)
-        return groups if self._merges_scans else [[node] for group in groups for node in group]
+        return groups if self.merges_scans else [[node] for group in groups for node in group]
 
     def _get_scan_key(self, node: Node) -> object:
         """Nodes with equal keys differ only in their code set, so one scan can serve them."""
@@ -205,9 +175,14 @@ class _Planner:
             self._selections[node] = selection
         return self._selections.get(node)
 
-    def _scan_table(self, selection: _Selection, support: Support) -> Relation:
+    def _scan_table(self, nodes: list[Node], selection: _Selection, support: Support) -> Relation:
+        """`selection` is the union of `nodes`, which have equal scan keys."""
         table, sets, terms, own_support = selection
         events = self._scanner.scan_table(table, sets, own_support or support)
+        if self._reducer.can_reduce(events.support, terms):
+            support = self._reducer.reduce_support(events.support, terms)
+            events = self._scanner.scan_table(table, sets, support)
+        self.scans.update(dict.fromkeys(nodes, events.support))
         return self._filter_events(events, terms)
 
     def _unite_distinct_events(self, nodes: list[Node], support: Support) -> Relation:
@@ -224,7 +199,7 @@ class _Planner:
             (number,) = selections[0].sets
             bounds = merge_bounds([it.sets[number] for it in selections], self.builder.code_counter)
             relations.append(
-                self._scan_table(selections[0]._replace(sets={number: bounds}), support)
+                self._scan_table(group, selections[0]._replace(sets={number: bounds}), support)
             )
         return unite_relations(relations)
 
@@ -248,6 +223,8 @@ class _Planner:
 
     def _plan_events(self, node: Node, support: Support) -> Relation:
         if (key := (node, support)) not in self._relations:
+            if len(self.builder.vectors) > self._max_vector_count:
+                raise TooCostly(f"the program has more than {self._max_vector_count:,} vectors")
             self._relations[key] = self._build_relation(node, support)
         return self._relations[key]
 
@@ -256,7 +233,7 @@ class _Planner:
         if support and node.depth > _MAX_LAZY_DEPTH:
             return self._plan_events(node, ())
         if selection := self._find_selection(node):
-            return self._scan_table(selection, support)
+            return self._scan_table([node], selection, support)
         if isinstance(node.operation, ops.Union):
             if node not in self._counted_nodes and node.depth <= _MAX_LAZY_DEPTH:
                 return self._unite_distinct_events(list(node.operands), support)
@@ -264,6 +241,8 @@ class _Planner:
         source, *arguments = node.operands
         if isinstance(node.operation, ops.Filter):
             support = self._find_support(arguments[0]) or support
+            if is_joinable(node) and self._reducer.can_reduce(support, arguments):
+                support = self._reducer.reduce_support(support, node.operands)
         events = self._plan_events(source, support)
         match node.operation:
             case ops.Filter():

@@ -64,6 +64,12 @@ class Scanner:
             )
         return unite_relations(parts or [self._scan_index(table, 0, None, support)])
 
+    def restrict_scan(self, scan: Domain, support: Support) -> Domain:
+        """Return a scan with the key of `scan`, which can belong to another program."""
+        table = self._schema.find_table(scan.table or "")
+        assert table is not None
+        return self._scan_index(table, scan.index_number, scan.bounds, support).patients.domain
+
     def rank_periods(self, events: Relation) -> Vector:
         """Return, per event, the index after the last period that starts no later than it."""
         periods = self._scan_periods(events.support)
@@ -101,9 +107,7 @@ class Scanner:
         key = (table.name, index_number, bounds)
         self._builder.code_counter.add_lookup(bounds)
         for scan in support:
-            if (scan.table, scan.index_number, scan.bounds) == key and (
-                len(support) == 1 or not scan.support
-            ):
+            if scan.key == key and (len(support) == 1 or not scan.support):
                 support = scan.support
         if (events := self._scans.get((*key, support))) is None:
             index_name = list_index_columns(self._schema, table)[0]

@@ -97,7 +97,7 @@ def list_domains(program: list[Vector]) -> list[Domain]:
 def _add_domain(domain: Domain, domains: dict[Domain, None]) -> None:
     """A recursive closure would be a reference cycle, which keeps the code sets in memory."""
     if domain not in domains:
-        for other in domain.parts or domain.support:
+        for other in (*domain.parts, *domain.support, *filter(None, [domain.source])):
             _add_domain(other, domains)
         domains[domain] = None
 

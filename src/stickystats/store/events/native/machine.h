@@ -140,6 +140,7 @@ typedef struct {
     Scan scan;
     const int64_t *parts;
     size_t part_count;
+    size_t source; /* An earlier scan whose segments this one filters by `parts`, or 0. */
     size_t max_count; /* Of one patient's elements. */
     size_t length;
 } Domain;

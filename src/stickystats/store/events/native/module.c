@@ -124,12 +124,13 @@ static Scan parse_scan(Parser *parser, PyObject *fields) {
 
 static Domain parse_domain(Parser *parser, PyObject *fields, size_t index) {
     PyObject *scan, *parts;
-    Py_ssize_t max_count;
-    REQUIRE(PyArg_Parse(fields, "(OOn)", &scan, &parts, &max_count) &&
+    Py_ssize_t max_count, source;
+    REQUIRE(PyArg_Parse(fields, "(OOnn)", &scan, &parts, &max_count, &source) &&
             (size_t)max_count < MAX_LENGTH);
     Integers numbers = parse_integers(parser, parts, index - 1);
     Domain domain = {
         .parts = numbers.items, .part_count = numbers.length, .max_count = (size_t)max_count};
+    REQUIRE((domain.source = (size_t)source) < index && (!source || domain.part_count));
     if (scan != Py_None) domain.scan = parse_scan(parser, scan);
     return domain;
 }
@@ -169,7 +170,9 @@ static Step parse_step(Parser *parser, PyObject *fields, size_t step_index) {
         step.buffer = parse_buffer(parser, buffer, flags, &step.buffer_size_bytes);
         step.is_streamed = parser->is_streamed && flags == PyBUF_WRITABLE;
     }
-    machine->domains[domain].scan.reads_codes |= !strcmp(name, "read_codes");
+    if (!strcmp(name, "read_codes"))
+        for (size_t index = step.domain; index; index = machine->domains[index].source)
+            machine->domains[index].scan.reads_codes = true;
     return step;
 }
 

@@ -90,20 +90,29 @@ INLINE Words load_words(StoredIndex index, size_t item, Run run) {
            WORD_MASK;
 }
 
+/* Returns a bit for each of the first `count` lanes whose patient `is_selected`. */
+INLINE uint32_t test_words(Words words, const uint8_t *is_selected, size_t count) {
+    __m256i flags =
+        _mm256_i32gather_epi32((const void *)is_selected, (__m256i)(words >> LENGTH_BITS), 1);
+    return _bzhi_u32((uint32_t)_mm256_movemask_ps((__m256)_mm256_slli_epi32(flags, 31)),
+                     (uint32_t)MIN(count, 8));
+}
+
+/* Moves the lanes in `bits` to the front. */
+INLINE Words compress_words(Words words, uint32_t bits) {
+    __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)set_bit_indexes[bits]));
+    return (Words)_mm256_permutevar8x32_epi32((__m256i)words, lanes);
+}
+
 /* As append_segments, for the first index. */
 INLINE size_t append_words(Segments output, size_t count, StoredIndex index, Run run,
                            const uint8_t *is_selected, bool has_codes) {
     Words totals __attribute__((aligned(32))) = (Words){0} + run.position;
     for (size_t item = run.start; item < run.stop; item += 8) {
         Words words = load_words(index, item, run), positions = accumulate_lengths(words, &totals);
-        __m256i flags =
-            _mm256_i32gather_epi32((const void *)is_selected, (__m256i)(words >> LENGTH_BITS), 1);
-        uint32_t bits = _bzhi_u32((uint32_t)_mm256_movemask_ps((__m256)_mm256_slli_epi32(flags, 31)),
-                                  (uint32_t)MIN(run.stop - item, 8));
-        __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)set_bit_indexes[bits]));
-        *(Words *)(output.words + count) = (Words)_mm256_permutevar8x32_epi32((__m256i)words, lanes);
-        *(Words *)(output.positions + count) =
-            (Words)_mm256_permutevar8x32_epi32((__m256i)positions, lanes);
+        uint32_t bits = test_words(words, is_selected, run.stop - item);
+        *(Words *)(output.words + count) = compress_words(words, bits);
+        *(Words *)(output.positions + count) = compress_words(positions, bits);
         if (has_codes) *(Words *)(output.codes + count) = (Words){0} + run.code;
         count += (size_t)__builtin_popcount(bits);
     }
@@ -149,6 +158,8 @@ INLINE void compute_offsets(Segments *segments) {
     segments->max_stop = (size_t)max_position + 1;
 }
 
+#include "filtering.h"
+
 static bool select_segments(const Context *context, const Domain *domains, Domain *domain,
                             uint32_t **cursor, const uint32_t *stop) {
     Scan *scan = &domain->scan;
@@ -157,7 +168,8 @@ static bool select_segments(const Context *context, const Domain *domains, Domai
     size_t run_count,
         capacity = index.bytes ? select_runs(context, scan, index, &run_count) : SIZE_MAX;
     if (capacity == SIZE_MAX) return false;
-    capacity = capacity / 16 * 16 + 16 + PREFETCH_SEGMENTS;
+    Segments source = domains[domain->source].scan.segments;
+    capacity = (capacity + source.count) / 16 * 16 + 16 + PREFETCH_SEGMENTS;
     if (capacity > MIN((size_t)(stop - *cursor) / 4, MAX_LENGTH / SEGMENT_LENGTH))
         return *cursor = NULL, true;
     Segments output = {
@@ -186,7 +198,7 @@ static bool select_segments(const Context *context, const Domain *domains, Domai
         else append_run(&output, index, runs[number], has_codes);
 #endif
     }
-    (void)has_codes;
+    output.count = append_filtered_segments(output, source, is_selected, has_codes);
     memset(output.positions + output.count, 0, PREFETCH_SEGMENTS * sizeof *output.positions);
     if (is_restricted || !uses_lanes) compute_offsets(&output);
     scan->segments = output, domain->length = output.offsets[output.count];
