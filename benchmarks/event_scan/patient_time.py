@@ -10,8 +10,7 @@ from benchmarks.event_scan import facts
 from benchmarks.event_scan.measurement import bind_expression, evaluate_release, measure_cpu_ms
 from stickystats.query.events.compiler import Compiler
 from stickystats.query.events.graph import Graph
-from stickystats.query.events.work import check_event_work
-from stickystats.store.events.delay import DURATION_S_PER_WORK
+from stickystats.store.events.plan import plan_release
 
 _OTHER_PATIENT_COUNT, _OTHER_EVENT_COUNT = 500, 40
 _FIRST_CODE, _DAY_COUNT = 100_000, 65_000
@@ -101,8 +100,7 @@ def check_patient_time(arguments):
         print("Added ms, per patient             Bound ms  Ratio  Request")
         for text in PROBES:
             release = bind_expression(compiler, text)
-            work = check_event_work(release.nodes.values(), facts.SCHEMA)
-            bound_ms = 1000 * work * DURATION_S_PER_WORK
+            bound_ms = 1000 * plan_release(release, facts.SCHEMA).patient_time_s
             added_ms = measure_added_ms(stores, release, 7 if bound_ms > 30 else 41)
             ratios.append(max(added_ms) / bound_ms)
             columns = "".join(f"{value:8.2f}" for value in added_ms)

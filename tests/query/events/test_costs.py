@@ -36,7 +36,7 @@ def record_calls(monkeypatch, module, name):
 
 
 def test_request_is_planned_once(monkeypatch):
-    calls = record_calls(monkeypatch, work, "plan_program")
+    calls = record_calls(monkeypatch, work, "plan_variants")
     check_request([f"count(labs) > birth_year + {index}" for index in range(50)])
     assert len(calls) == 1
 

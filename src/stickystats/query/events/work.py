@@ -8,7 +8,6 @@ the scans that include it. The costliest patient has `max_events` of the costlie
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from functools import cache
 from typing import NamedTuple
 
 from stickystats.query.errors import TooCostly
@@ -23,7 +22,7 @@ from stickystats.query.events.planning.domains import (
     count_patient_segments,
     get_max_weight,
 )
-from stickystats.query.events.planning.variants import add_semi_joins, plan_variants
+from stickystats.query.events.planning.variants import Variant, add_semi_joins, plan_variants
 from stickystats.query.events.planning.vectors import Vector, list_domains
 from stickystats.query.schema.model import DEFAULT_MAX_EVENTS, Schema
 
@@ -98,21 +97,27 @@ _KERNEL_WORKS = {
 }
 
 
-def plan_program(
-    outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
-) -> list[Vector]:
-    """Return the variant with the least work, or the same with semi-joins if those add little.
+def plan_program(outputs: Mapping[str, Node], schema: Schema) -> list[Vector]:
+    """Return the variant with the least work, with semi-joins unless those add too much.
 
-    A merged scan can cost more. So can semi-joins, where filters then no longer share a scan.
+    They can, where filters then no longer share a scan.
     """
-    variants = plan_variants(outputs, schema, max_code_count)
-    get_cost = cache(lambda index: _get_cost(variants[index].program, schema))
-    index = min(range(len(variants)), key=get_cost) if variants[1:] else 0
-    if joined := add_semi_joins(outputs, schema, variants[index]):
-        is_refused, work = get_cost(index)
-        if _get_cost(joined.program, schema) <= (is_refused, work * _MAX_SEMI_JOIN_WORK_RATIO):
+    variant = _choose_variant(outputs, schema)
+    if joined := add_semi_joins(outputs, schema, variant):
+        max_work = _MAX_SEMI_JOIN_WORK_RATIO * get_patient_work(variant.program, schema)
+        if _get_cost(joined.program, schema) <= (False, max_work):
             return joined.program
-    return variants[index].program
+    return variant.program
+
+
+def _choose_variant(
+    outputs: Mapping[str, Node], schema: Schema, max_code_count: float = math.inf
+) -> Variant:
+    """A merged scan can cost more."""
+    variants = plan_variants(outputs, schema, max_code_count)
+    if len(variants) == 1:
+        return variants[0]
+    return min(variants, key=lambda variant: _get_cost(variant.program, schema))
 
 
 def _get_cost(program: list[Vector], schema: Schema) -> tuple[bool, float]:
@@ -207,9 +212,12 @@ def count_added_batches(program: list[Vector], domains: list[Domain], is_wide: b
 
 
 def check_event_work(outputs: Iterable[Node], schema: Schema) -> int:
-    """Return the work that one patient can cause. Raises TooCostly for any limit on the cost."""
+    """Return one patient's work without semi-joins. Raises TooCostly for any limit on the cost.
+
+    `plan_program` adds semi-joins only within those limits.
+    """
     nodes = {node.column_name: node for node in outputs}
-    return _check_program(plan_program(nodes, schema, limits.MAX_PLANNED_CODES), schema)
+    return _check_program(_choose_variant(nodes, schema, limits.MAX_PLANNED_CODES).program, schema)
 
 
 def _check_program(program: list[Vector], schema: Schema) -> int:

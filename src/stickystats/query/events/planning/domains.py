@@ -126,6 +126,8 @@ def assign_sources(domains: list[Domain]) -> None:
     `domains` has each one after its support. A set of scans is a bit mask.
     """
     scans = sorted([item for item in domains if item.table], key=lambda item: bool(item.support))
+    if not (scans and scans[-1].support):
+        return
     # The scans that omit no patient of a domain.
     covering_masks = defaultdict[Domain, int](int)
     for index, scan in enumerate(scans):

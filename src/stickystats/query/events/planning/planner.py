@@ -9,12 +9,7 @@ from stickystats.query.errors import TooCostly
 from stickystats.query.events import operations as ops
 from stickystats.query.events.nodes import Node, list_nodes
 from stickystats.query.events.planning import existence
-from stickystats.query.events.planning.domains import (
-    PATIENTS,
-    CodeBounds,
-    CodeCounter,
-    Support,
-)
+from stickystats.query.events.planning.domains import PATIENTS, CodeBounds, CodeCounter, Support
 from stickystats.query.events.planning.indexes import (
     OBSERVED_COLUMN,
     get_code_bounds,

@@ -1,6 +1,7 @@
 """Reads the columns of the patients and of the event tables."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 from functools import cached_property
 
 from stickystats.query.events import operations as ops
@@ -9,6 +10,7 @@ from stickystats.query.events.planning.domains import (
     PATIENTS,
     CodeBounds,
     Domain,
+    ScanKey,
     Support,
     count_codes,
 )
@@ -35,7 +37,7 @@ class Scanner:
     def __init__(self, builder: VectorBuilder, schema: Schema, nodes: list[Node]) -> None:
         self._builder = builder
         self._schema = schema
-        self._scans: dict[tuple[object, ...], Relation] = {}
+        self._scans: dict[ScanKey, dict[Support, Relation]] = {}
         self._nodes = nodes
 
     @cached_property
@@ -109,13 +111,17 @@ class Scanner:
         for scan in support:
             if scan.key == key and (len(support) == 1 or not scan.support):
                 support = scan.support
-        if (events := self._scans.get((*key, support))) is None:
+        scans = self._scans.setdefault(key, {})
+        if support not in scans:
             index_name = list_index_columns(self._schema, table)[0]
             self._builder.code_counter.add_set(bounds)
-            code_count = count_codes(bounds) if index_name else 1
-            domain = Domain(self._schema.max_events, *key, code_count, support)
-            events = self._scans[*key, support] = self._build_scan(table, domain, index_name)
-        return events
+            if other := next(iter(scans.values()), None):
+                domain = replace(other.patients.domain, support=support)
+            else:
+                code_count = count_codes(bounds) if index_name else 1
+                domain = Domain(self._schema.max_events, *key, code_count, support)
+            scans[support] = self._build_scan(table, domain, index_name)
+        return scans[support]
 
     def _build_scan(self, table: EventTable, domain: Domain, index_name: str | None) -> Relation:
         builder, columns = (

@@ -47,6 +47,8 @@ def plan_variants(
 
 def add_semi_joins(outputs: Mapping[str, Node], schema: Schema, variant: Variant) -> Variant | None:
     """Return None if no filter can have one, or if planning them would take too long."""
+    if len(variant.scans) < 2:
+        return None
     nodes = list(outputs.values())
     requirements = Requirements(list_nodes(nodes), variant.scans)
     if requirements.has_semi_joins:
