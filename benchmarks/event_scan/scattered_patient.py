@@ -37,7 +37,8 @@ PROBES = [
     "exists({} b WHERE b.value > b.end - b.start AND b.wide_value > 9)",
     "first({}).value > 9",
     # The semi-join has a scan with a source.
-    "exists({} b WHERE b.value > 9 AND exists(facts c WHERE c.code = '100000'))",
+    "exists({} b WHERE b.value > 9 AND "
+    "exists(facts c WHERE c.code = '100000' AND c.start < b.start + 99999))",
 ]
 
 

@@ -20,7 +20,7 @@ from stickystats.query.events.planning.indexes import (
 )
 from stickystats.query.events.planning.relations import Relation, unite_relations
 from stickystats.query.events.planning.scans import Scanner, get_column_extent
-from stickystats.query.events.planning.semi_joins import Requirements, SupportReducer, is_joinable
+from stickystats.query.events.planning.semi_joins import Requirements, SupportReducer
 from stickystats.query.events.planning.vectors import (
     FLAGS,
     MAXIMUM,
@@ -174,7 +174,7 @@ class Planner:
         """`selection` is the union of `nodes`, which have equal scan keys."""
         table, sets, terms, own_support = selection
         events = self._scanner.scan_table(table, sets, own_support or support)
-        if self._reducer.can_reduce(events.support, terms):
+        if self._reducer.should_reduce(events.support, nodes[0]):
             support = self._reducer.reduce_support(events.support, terms)
             events = self._scanner.scan_table(table, sets, support)
         self.scans.update(dict.fromkeys(nodes, events.support))
@@ -236,7 +236,7 @@ class Planner:
         source, *arguments = node.operands
         if isinstance(node.operation, ops.Filter):
             support = self._find_support(arguments[0]) or support
-            if is_joinable(node) and self._reducer.can_reduce(support, arguments):
+            if self._reducer.should_reduce(support, node):
                 support = self._reducer.reduce_support(support, node.operands)
         events = self._plan_events(source, support)
         match node.operation:

@@ -17,11 +17,6 @@ Clause = tuple[Domain, ...]
 _MAX_CLAUSE_COUNT, _MAX_CLAUSE_LENGTH = 8, 32
 
 
-def is_joinable(node: Node) -> bool:
-    """A filter of a single event sorts nothing, so a semi-join would cost more than it saves."""
-    return isinstance(node.operation, ops.Filter) and not node.events_type.is_single
-
-
 class Requirements:
     """The clauses without which a node has no event, or is false.
 
@@ -33,11 +28,16 @@ class Requirements:
         self._scans = scans
         self._scans_by_key: dict[ScanKey, Domain] = {}
         self._clauses: dict[Node, list[Clause]] = {}
+        # A filter without a window, or of a single event, costs about as much as its semi-join.
+        self.joined_filters, windowed_nodes = set[Node](), set[Node]()
         for node in nodes:
             self._clauses[node] = self._find_clauses(node)
-        self.has_semi_joins = any(
-            self._clauses[node.operands[1]] for node in nodes if is_joinable(node)
-        )
+            has_window = not windowed_nodes.isdisjoint(node.operands)
+            if isinstance(node.operation, ops.Window) or (has_window and node.fields):
+                windowed_nodes.add(node)
+            is_filter = isinstance(node.operation, ops.Filter) and not node.events_type.is_single
+            if is_filter and has_window and self._clauses[node.operands[1]]:
+                self.joined_filters.add(node)
 
     def list_clauses(self, nodes: Iterable[Node]) -> list[Clause]:
         """Return those of a conjunction. For events, the clause of their own codes is first."""
@@ -86,9 +86,12 @@ class SupportReducer:
         self._requirements = requirements
         self._applied_clauses: dict[Support, frozenset[Clause]] = {(): frozenset()}
 
-    def can_reduce(self, support: Support, conditions: Iterable[Node]) -> bool:
-        clauses = self._requirements.list_clauses(conditions)
-        return bool(clauses) and not self._get_applied_clauses(support).issuperset(clauses)
+    def should_reduce(self, support: Support, events: Node) -> bool:
+        """Return whether `events` has a semi-join that no enclosing filter applied to `support`."""
+        if events not in self._requirements.joined_filters:
+            return False
+        clauses = self._requirements.list_clauses(events.operands[1:])
+        return not self._get_applied_clauses(support).issuperset(clauses)
 
     def reduce_support(self, support: Support, nodes: Iterable[Node]) -> Support:
         """Return a support with each patient of `support` who has the clauses of all `nodes`."""

@@ -51,7 +51,7 @@ def add_semi_joins(outputs: Mapping[str, Node], schema: Schema, variant: Variant
         return None
     nodes = list(outputs.values())
     requirements = Requirements(list_nodes(nodes), variant.scans)
-    if requirements.has_semi_joins:
+    if requirements.joined_filters:
         counter = CodeCounter(MAX_PLANNED_CODES)
         max_count = _MAX_VECTOR_RATIO * variant.vector_count + _SPARE_VECTOR_COUNT
         with suppress(TooCostly):
