@@ -120,6 +120,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [event-loading.md](event-loading.md) | Loading event tables |
 | [event-padding.md](event-padding.md) | Hiding an event scan from other requests, and the delay's length |
 | [event-plans.md](event-plans.md) | Shorter delays for the costliest cohorts, and why the sort's weight stays |
+| [event-semi-joins.md](event-semi-joins.md) | Scanning only the patients who have a required criterion's codes |
 | [event-speed.md](event-speed.md) | The speed of event scans |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
 | [event-timing.md](event-timing.md) | Hiding one patient's events |

@@ -41,8 +41,8 @@ PROBES = [
     "exists(facts[few] a WHERE a.start BETWEEN a.period_start AND a.period_end)",
     "count(eras(facts[few] a UNTIL a.period_end, 1)) > 9",
     # Semi-joins, whose selections are most of the work.
-    "exists(facts[many] a WHERE exists(facts[few]) AND exists(facts b WHERE b.start < a.start))",
-    "exists(facts a WHERE a.value > 9 AND exists(facts[many] b WHERE b.start < a.start))",
+    "exists(facts[few] a WHERE exists(facts b WHERE b.start < a.start))",
+    "exists(facts a WHERE a.value > 9 AND exists(facts[few] b WHERE b.start < a.start))",
     f"exists(facts[few] a WHERE exists({_YEAR}))",
     f"exists(facts[few] a WHERE exists({_YEAR} AND b.value = a.value))",
     f"exists(facts[few] a WHERE first({_YEAR}).value > 9)",

@@ -44,8 +44,8 @@ _CRITERIA = {
     "sorts": "count(eras(facts[few] a UNTIL a.start + a.value, {0})) > 9",
     "fixed windows": "exists(facts[few] a WHERE exists(facts[few] b WHERE b.value > {0} AND "
     "b.start BETWEEN a.start - {0} AND a.start))",
-    "sources": "exists(facts[many]) AND exists(facts a WHERE a.code IN ('100000', '{0}') "
-    "AND a.value > 9 AND NOT exists(facts[many] b WHERE b.value > 9 AND b.start < a.start))",
+    "sources": "exists(facts) AND exists(facts a WHERE a.code IN ('100000', '{0}') "
+    "AND a.value > 9 AND NOT exists(facts b WHERE b.value > 9 AND b.start < a.start))",
     "window extremes": f"exists(facts[few] a WHERE max(({_WINDOW}).value) > 9)",
     "rectangle counts": f"exists(facts[few] a WHERE count({_RECTANGLE}) > 9)",
     "rectangle extremes": f"exists(facts[few] a WHERE max(({_RECTANGLE}).value) > 9)",
