@@ -2,7 +2,7 @@
 
 **Problem.** A window already read only the patients who have an outer event. But the outer events were read for everybody. A
 cohort such as "a visit during which pancreatitis was diagnosed" sorted every visit, although few patients have that diagnosis.
-Ten of the PhenotypeLibrary's 553 definitions took 58% of the scan time at 131,072 patients, and their share grows with the site.
+Ten of the PhenotypeLibrary's 553 definitions took 53% of the scan time at 131,072 patients, and their share grows with the site.
 
 The store has 131,072 generated patients with 68 million events in the whole OMOP schema. Times are CPU ms of one thread for
 `exists(cohort)`, on an AMD EPYC at a load of 40 to 65 on 32 cores. Each is the median of 5 runs, with the plans in random order in
