@@ -37,17 +37,8 @@ def list_policy_roster_ids(policy: Policy) -> list[bytes]:
     return list(filter(None, (policy.pooled_roster_id, policy.approved_roster_id)))
 
 
-def _is_blocked(analyst: str, blocked_names: tuple[str, ...], rules_version: int) -> bool:
-    """Entries of version 0.7.0 and earlier replay with an exact comparison."""
-    if rules_version < 3:
-        return analyst in blocked_names
-    return get_name_key(analyst) in get_name_keys(blocked_names)
-
-
-def check_requester(
-    policy: Policy, analyst: str, purpose: str, rules_version: int
-) -> Refusal | None:
-    if policy.blocked_analysts and _is_blocked(analyst, policy.blocked_analysts, rules_version):
+def check_requester(policy: Policy, analyst: str, purpose: str) -> Refusal | None:
+    if policy.blocked_analysts and get_name_key(analyst) in get_name_keys(policy.blocked_analysts):
         return Refusal("site_policy", f"{BLOCKED_DETAIL} {analyst}")
     if policy.requires_purpose and not purpose.strip():
         return Refusal("site_policy", PURPOSE_DETAIL)

@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
+from stickystats.site.state.steward.command_versions import convert_command
 
 from stickystats.coordinator.state import commands
 from stickystats.protocol import messages
@@ -16,7 +17,6 @@ from stickystats.site.state.commands import (
     PinTransitionalRoster,
     UpdatePolicy,
 )
-from stickystats.site.state.steward.command_versions import convert_command
 from stickystats.steward.client import StewardClient
 from tests.coordinator.state.registry.test_schemas import create_labs_schema
 from tests.simulation.direct import ROSTER, DirectGroup, HonestCoordinator

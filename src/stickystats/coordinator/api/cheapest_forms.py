@@ -153,7 +153,7 @@ class FormCombiner:
         machine, costs = self._backend.machine, dict.fromkeys(parsed.canonical.statistic_ids, 1)
         restrictions = assign_restrictions(machine.registry, network, ids_by_schema)
         request = Request(b"", parsed.dataset, network_id, definitions, costs, [])
-        request.restrictions, request.quota = restrictions, QuotaReservation(is_per_site=True)
+        request.restrictions, request.quota = restrictions, QuotaReservation()
         counts = [0] * len(definitions)
         for index in indexes:
             amounts = machine.admission.ledger.get_demand(select_statistic(request, index))

@@ -34,8 +34,6 @@ from stickystats.coordinator.server.canonicalization import (
     canonicalize_bounded,
 )
 from stickystats.coordinator.state.accounting.restrictions import (
-    EVENT_RESTRICTION_PROTOCOL_VERSION,
-    list_digests_of_outdated_sites,
     list_older_schemas,
 )
 from stickystats.coordinator.state.archive import (
@@ -116,8 +114,7 @@ class BodyParser:
 
         async def build_with_pin(selected_id: bytes | None) -> tuple[Admit, ParsedBody]:
             command, parsed = await self._build_on_network(caller, request, target, selected_id)
-            has_rules_3 = self._backend.machine.state.rules_version >= 3
-            if selected_id != pinned_id or (selected_id is None and has_rules_3):
+            if selected_id != pinned_id or selected_id is None:
                 command = replace(command, lookup_network_id=current_id or b"")
             return command, parsed
 
@@ -373,14 +370,7 @@ class BodyParser:
         size_bytes = sum(map(len, definitions))
         bounded_job = partial(job, MAX_BOUNDED_STEPS // len(older_schemas))
         ids = await self._queues.run_job(caller.name, size_bytes, job, bounded_job=bounded_job)
-        command = replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
-        if digests := list_digests_of_outdated_sites(machine.state, machine.registry, network):
-            job = partial(job, restricts_events=False)
-            legacy_ids = await self._queues.run_job(caller.name, size_bytes, job)
-            if any(ids.get(digest) != legacy_ids.get(digest) for digest in digests):
-                version = max(command.protocol_version, EVENT_RESTRICTION_PROTOCOL_VERSION)
-                return replace(command, protocol_version=version)
-        return command
+        return replace(command, restricted_ids=ids, older_schema_digests=tuple(older_schemas))
 
     async def _find_inherited_form(
         self,

@@ -94,9 +94,7 @@ class CallBuilder:
         for attempt in batch:
             if attempt.phase == "resolving":
                 request, is_open = attempt.request, attempt.could_be_opened(len(links))
-                keeps_charge[request.attempt] = is_open and self._state.may_have_sent_commit(
-                    request
-                )
+                keeps_charge[request.attempt] = is_open and request.is_decided
                 attempt.charged_sites, attempt.in_doubt_sites = set(), set()
         dataset, numbers = batch[0].request.dataset, [item.request.attempt for item in batch]
         reopened = [
@@ -130,7 +128,7 @@ class CallBuilder:
         record = self._archive.get_network(request.network_snapshot_id).record
         if record.missing_sites and record.context not in contexts:
             contexts = [*contexts, record.context]  # A repair cannot derive it from the roster.
-        if len(schemas) > 1 and self._state.rules_version >= 3:
+        if len(schemas) > 1:
             contexts = [*contexts, (record.schema_version, messages.NETWORK_SCHEMA_MARKER)]
         decision = messages.Decision(
             request.analyst,
@@ -144,7 +142,7 @@ class CallBuilder:
         """Lost entries can have published a reopened attempt, which a repair must then recover."""
         numbers, state = tuple(request.supersedes), self._state
         is_unpublished = numbers and state.reopened_attempts.keys().isdisjoint(numbers)
-        if is_unpublished and state.rules_version >= 3:
+        if is_unpublished:
             return (messages.UNPUBLISHED_MARKER, *numbers)
         return numbers
 

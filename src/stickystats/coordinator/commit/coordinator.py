@@ -35,11 +35,9 @@ from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.model import Outcome, Request
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol import messages
-from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.messages import encode
 from stickystats.protocol.state_format import encode_state
-from stickystats.versions import get_rules_version
 
 # Every checkpoint holds each site's latest event. This fits about 50,000 snapshot ids.
 MAX_EVENT_BYTES = 6 * 2**20
@@ -92,11 +90,9 @@ class Coordinator:
         # By site with a proposed event that is not yet applied: the history queries that await it.
         self._event_waiters: dict[str, list[Callable[[], None]]] = {}
         self._proposed_events: dict[str, int] = {}
-        self._proposed_rules_version = 0  # In this term of leadership.
         self._site_offer_versions: dict[str, int] = {}
         self._history_query_counts: Counter[str] = Counter()
         self._history_pages: list[tuple[Peer, bytes]] = []
-        self._version_notices: dict[Peer, bytes] = {}
         self.driver: Driver | None = None  # Present while this replica leads.
         self.repairs: RepairScheduler | None = None  # Likewise.
         self.machine: RecoveryMachine
@@ -238,10 +234,9 @@ class Coordinator:
         if not is_leader:
             return
         machine = self.machine
-        self._proposed_rules_version = get_rules_version(self._group.protocol_version)
         if not machine.state.is_initialized:
             items = [it for it in self._genesis if not isinstance(it, commands.GenesisSecret)]
-            self._propose(commands.Genesis(tuple(items), self._proposed_rules_version))
+            self._propose(commands.Genesis(tuple(items)))
         self._start_incarnation(0)
         for link in self._links.values():
             link.last_acknowledgement, link.checked_revocation_ids = None, ()
@@ -267,7 +262,6 @@ class Coordinator:
                 self._get_position,
                 self._site_checks.get_signed_position,
                 machine.state.select_suspended_sites,
-                self._get_shared_version,
             ),
             assembly.Assemblies(followers, machine.archive, self._start_assembly),
             Publisher(term, self._propose, self._get_time_ms),
@@ -324,7 +318,7 @@ class Coordinator:
                 problems=report.problems if report else (),
                 notices=report.notices if report else (),
             )
-            self._history_pages.append((peer, self._encode_message(page, link)))
+            self._history_pages.append((peer, encode(page)))
         else:
             self._receive_history_query(peer, link, message)
 
@@ -367,11 +361,8 @@ class Coordinator:
         self._submissions.flush(self.machine.state, self._now_ms)
         self._collector.fail_overdue_orders(self._now_ms)
         output += self._slice_caller.take_messages(self._now_ms)
-        output += self._version_notices.items()
-        self._version_notices.clear()
         if self.driver is None or not self._has_incarnation():
             return output
-        self._adopt_rules()
         output += self._history_pages
         self._history_pages.clear()
         if self._unacknowledged:
@@ -416,7 +407,7 @@ class Coordinator:
         if not link.accept_status(peer, status, self._now_ms):
             return
         if self.driver is None:
-            return self._request_cancellation_ids(peer, link)
+            return
         is_unchanged = previous == (peer, status.term, status.leader_nonce, link.fence_id)
         if status.is_serving and not (was_up and is_unchanged):
             self.driver.on_link_up(link)
@@ -428,19 +419,6 @@ class Coordinator:
         self._record_versions(link)
         self._record_event(link, status, size_bytes)
         self._site_checks.confirm_site(link, status, self._now_ms)
-
-    def _request_cancellation_ids(self, peer: Peer, link: Link) -> None:
-        """A site omits them until it knows this connection's version; see `is_sequence_logged`."""
-        is_missing = self.machine.state.cancellations and link.last_cancellation_ids is None
-        if is_missing and self._get_shared_version(link) >= 8:
-            notice = messages.VersionNotice(self._group.protocol_version)
-            self._version_notices[peer] = encode(notice)
-
-    def _adopt_rules(self) -> None:
-        rules_version = get_rules_version(self._group.protocol_version)
-        if rules_version > self._proposed_rules_version:
-            self._proposed_rules_version = rules_version
-            self._propose(commands.AdoptRules(rules_version))
 
     def _record_versions(self, link: Link) -> None:
         versions = {
@@ -493,8 +471,8 @@ class Coordinator:
                 self._start_incarnation(link.last_attempt)
 
     def _start_incarnation(self, highest_attempt: int) -> None:
-        fields = (self._group.term, highest_attempt, self._origin, self._proposed_rules_version)
-        self._propose(numbering.create_incarnation_entry(*fields))
+        entry = numbering.create_incarnation_entry(self._group.term, highest_attempt, self._origin)
+        self._propose(entry)
 
     def _receive_history_query(self, peer: Peer, link: Link, query: messages.HistoryQuery) -> None:
         def answer_query() -> None:
@@ -508,13 +486,11 @@ class Coordinator:
                 self.driver.progress.discard_votes(link)
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
-                # The page's added fields reach the site only in that version.
-                supported = reset_added_fields(query, self._get_shared_version(link))
                 page = read_history(
-                    self.machine, link.name, position, supported, self.driver, self.signer
+                    self.machine, link.name, position, query, self.driver, self.signer
                 )
                 page = replace(page, rollback_id=self.machine.state.rollback_id)
-                self._history_pages.append((peer, self._encode_message(page, link)))
+                self._history_pages.append((peer, encode(page)))
                 self._request_flush()
 
         # Without the read barrier, a deposed leader would omit the latest charges.
@@ -564,20 +540,12 @@ class Coordinator:
                     cancellations=self._site_checks.sign_unlogged_cancellations(link),
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
-                    output.append((link.peer, self._encode_message(acknowledgement, link)))
+                    output.append((link.peer, encode(acknowledgement)))
                 if site.unsettled_attempts:
                     for abort in driver.calls.create_settlement_aborts(link.name):
                         driver.caller.send_once(abort, link)
         self._unacknowledged.clear()
         return output
-
-    def _encode_message(self, message: messages.CoordinatorMessage, link: Link) -> bytes:
-        return encode(reset_added_fields(message, self._get_shared_version(link)))
-
-    def _get_shared_version(self, link: Link) -> int:
-        """A site returns some of what it receives, maybe to another leader."""
-        site_version = link.protocol_version or get_group_version(self.machine.state, link.name)
-        return min(self._group.protocol_version, site_version)
 
     def _get_position(self, link: Link) -> messages.Position | None:
         logged = self.machine.state.sites[link.name].position

@@ -64,7 +64,7 @@ class Link:
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
     fence_id: bytes = b""  # As the site reports it.
     log_sequence: int = 0  # Of the coordinator's log position that the site has logged.
-    last_cancellation_ids: dict[str, bytes] | None = None  # None in the format of version 7.
+    last_cancellation_ids: dict[str, bytes] = field(default_factory=dict)
     tested_position: LogPosition | None = None  # The site's latest that revealed no rollback.
     package_version: str | None = None
     protocol_version: int = 0  # Of the latest status. Messages to the site must be valid in it.
@@ -129,7 +129,7 @@ class Link:
         self.rollback_id = status.rollback_id
         self.fence_id = status.log_position.fence_id if status.log_position else b""
         self.log_sequence = status.log_position.sequence if status.log_position else 0
-        self.last_cancellation_ids = status.last_cancellation_ids
+        self.last_cancellation_ids = status.last_cancellation_ids or {}
         self.package_version = status.package_version
         self.drifted_datasets = status.drifted_datasets
         self.blocked_datasets = status.blocked_datasets

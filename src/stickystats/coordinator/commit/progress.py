@@ -47,7 +47,7 @@ class Progress:
             # The site is not asked again, so a charge restored now would never be recorded here.
             return site in attempt.charged_sites
         is_recording = attempt is not None and attempt.phase == "recording"
-        return is_recording or self._state.may_have_sent_commit(request)
+        return is_recording or request.is_decided
 
     def discard_votes(self, link: Link) -> None:
         """Decide no attempt on a vote that the site may have lost, but repeat its prepare.

@@ -23,7 +23,6 @@ from stickystats.coordinator.commit.resends import ResendLimiter
 from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.coordinator.commit.scheduling.scheduler import Lane, select_lane
 from stickystats.protocol import messages
-from stickystats.protocol.added_fields import has_added_content, reset_added_fields
 from stickystats.protocol.messages import CallBody, LogPosition, Position
 
 MIN_TIMEOUT_MS = 10.0
@@ -102,11 +101,9 @@ class Caller:
         get_position: Callable[[Link], Position | None],
         get_log_position: Callable[[], LogPosition],
         select_suspended_sites: Callable[[Iterable[str]], set[str]],
-        get_shared_version: Callable[[Link], int],
     ) -> None:
         """A suspended site gets no call, as if it were unreachable."""
         self._select_suspended_sites = select_suspended_sites
-        self._get_shared_version = get_shared_version
         self._followers = followers
         self._call_ids = (call_id_prefix + number.to_bytes(6) for number in itertools.count())
         self._get_position = get_position
@@ -127,17 +124,19 @@ class Caller:
         followers: tuple[str, ...],
         reply_bytes: int = 0,
     ) -> Round:
-        body = self._convert_body(body, links)
         call_id, encoded = next(self._call_ids), messages.encode_body(body)
         limiters = self._limiters[type(body), select_lane(attempts[0].request)]
         sites = (links, dict.fromkeys(links), followers, limiters)
-        self._register_round(Round(call_id, body, encoded, reply_bytes, attempts, *sites))
-        return self.rounds[call_id]
+        call_round = Round(call_id, body, encoded, reply_bytes, attempts, *sites)
+        self.rounds[call_id], self.deadline_ms = call_round, -math.inf
+        for attempt in attempts:
+            attempt.call_id = call_id
+        return call_round
 
     def send_once(self, body: CallBody, link: Link) -> None:
         """Send a call that belongs to no round."""
         if link.peer is not None and self._omit_suspended_links([link]):
-            encoded = messages.encode_body(self._convert_body(body, (link,)))
+            encoded = messages.encode_body(body)
             call = messages.Call(
                 self._get_position(link), next(self._call_ids), 1, encoded, self._get_log_position()
             )
@@ -190,14 +189,9 @@ class Caller:
 
     def on_link_up(self, link: Link) -> None:
         """The site has a new leader or is back: whatever was sent to it may be lost."""
-        for call_round in [item for item in self.rounds.values() if link in item.unanswered]:
-            restarted_links = {link: None}
-            # A restore can have returned the site to an earlier protocol version.
-            if (body := self._convert_body(call_round.body, (link,))) is not call_round.body:
-                self._replace_body(call_round, body)
-                restarted_links = call_round.unanswered
-            if call_round.transmission:
-                call_round.restarted_links |= restarted_links
+        for call_round in self.rounds.values():
+            if link in call_round.unanswered and call_round.transmission:
+                call_round.restarted_links[link] = None
                 self.deadline_ms = -math.inf
 
     def remove_stalled_followers(self, now_ms: float) -> list[Round]:
@@ -235,25 +229,6 @@ class Caller:
                     self.deadline_ms, call_round.deadline_ms, call_round.recheck_ms
                 )
         return self._outbox.take_messages()
-
-    def _convert_body(self, body: CallBody, links: Links) -> CallBody:
-        """Return `body` itself if all `links` support it. Every site gets the same bytes."""
-        if not has_added_content(body):
-            return body
-        return reset_added_fields(body, min(map(self._get_shared_version, links)))
-
-    def _replace_body(self, call_round: Round, body: CallBody) -> None:
-        """The answers so far still count. Those in flight have the old call id, and do not."""
-        del self.rounds[call_round.call_id]
-        call_round.body, call_round.encoded_body = body, messages.encode_body(body)
-        call_round.call_id = next(self._call_ids)
-        self._register_round(call_round)
-
-    def _register_round(self, call_round: Round) -> None:
-        self.rounds[call_round.call_id] = call_round
-        self.deadline_ms = -math.inf
-        for attempt in call_round.attempts:
-            attempt.call_id = call_round.call_id
 
     def _transmit_if_due(self, call_round: Round, now_ms: float) -> None:
         links = [link for link in call_round.restarted_links if link in call_round.unanswered]

@@ -7,21 +7,15 @@ from dataclasses import dataclass
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import CoordinatorState, Outcome
-from stickystats.protocol.added_fields import has_added_content
-from stickystats.protocol.messages import Refusal, encode
-from stickystats.versions import describe_required_upgrade
+from stickystats.protocol.messages import encode
 
 RESEND_TIMEOUT_MS = 1000.0
-UPGRADE_REFUSAL = Refusal(
-    "invalid_request", describe_required_upgrade("this feature", "the coordinator")
-)
 
 
 @dataclass(slots=True)
 class _PendingSubmission:
     payload: bytes
     callback: Callable[[Outcome], None]
-    awaits_version_8: bool
     due_ms: float = -math.inf
 
 
@@ -46,8 +40,7 @@ class Submissions:
         entry = commands.Submission(
             self._origin, sequence, floor, self._get_time_ms(), command, call=call
         )
-        awaits_version_8 = self._group.protocol_version < 8 and has_added_content(command)
-        self._pending[sequence] = _PendingSubmission(encode(entry), callback, awaits_version_8)
+        self._pending[sequence] = _PendingSubmission(encode(entry), callback)
         self.deadline_ms = -math.inf
         return lambda: self._pending.pop(sequence, None)
 
@@ -69,10 +62,6 @@ class Submissions:
         is_new_leader, self._term = self._term != group.term, group.term
         if not is_new_leader and now_ms < self.deadline_ms:
             return
-        if group.protocol_version < 8:  # Only here is it certain that this replica is not behind.
-            for sequence, submission in list(self._pending.items()):
-                if submission.awaits_version_8 and sequence in self._pending:
-                    self._pending.pop(sequence).callback(Outcome(refusal=UPGRADE_REFUSAL))
         for submission in self._pending.values():
             if is_new_leader or submission.due_ms <= now_ms:
                 submission.due_ms = now_ms + RESEND_TIMEOUT_MS

@@ -22,7 +22,7 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
     state.cold_start, state.nonmember_check = state.get_open_check(), None
     if state.cold_start is None or state.cold_start.has_rollback_id:
         state.cold_start = ColdStart(entry.cold_start_id, [])
-        if state.rules_version >= 3 and not state.skipped_sites:  # They can reveal an earlier loss.
+        if not state.skipped_sites:  # They can reveal an earlier loss.
             state.cold_start.lost_since_ms = state.time_ms
     state.cold_start.cold_start_id = entry.cold_start_id
     state.cold_start.unchecked_sites, state.skipped_sites = list(state.sites), []

@@ -31,11 +31,10 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
     state.analyst_sessions.clear()  # As in `record_cold_start`.
     state.skipped_sites = []
     check = state.get_open_check()
-    if state.rules_version >= 3:  # On old disks, `time_ms` has advanced since the boot.
-        await_invited_sites(state, check.lost_since_ms if check else 0)
-        for dataset in state.datasets.values():
-            dataset.is_proposal_restored = dataset.proposed_roster_id is not None
-            dataset.lost_roster_id = None  # The epoch's sweep finds it again, or a later one.
+    await_invited_sites(state, check.lost_since_ms if check else 0)
+    for dataset in state.datasets.values():
+        dataset.is_proposal_restored = dataset.proposed_roster_id is not None
+        dataset.lost_roster_id = None  # The epoch's sweep finds it again, or a later one.
     close_datasets(state, site_epoch)
     if check is not None:
         check.has_rollback_id = True
@@ -103,10 +102,9 @@ def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> Non
             if not request.is_decided:
                 machine.admission.cancellations.apply_recovered_cancellations(request)
                 machine.admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
-            elif request.attempt and machine.state.rules_version >= 3:
+            elif request.attempt:
                 ledger = machine.admission.ledger
                 ledger.quotas.replace_reservation(request, ledger.get_demand(request).quota)
         if sweep.is_finished:
             dataset.epoch_sweep = None
-            if machine.state.rules_version >= 3:
-                machine.admission.gate.record_lost_roster(name)
+            machine.admission.gate.record_lost_roster(name)

@@ -19,8 +19,6 @@ from stickystats.coordinator.recovery.repair.registry import (
 )
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.open_requests import Observer
-from stickystats.coordinator.state.legacy import repair as legacy_repair
-from stickystats.coordinator.state.legacy import rollback as legacy_rollback
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Outcome
 from stickystats.coordinator.state.numbering import is_override_unrecorded
@@ -61,15 +59,12 @@ class RecoveryMachine(CoordinatorMachine):
                 self._start_incarnation(entry)
             case commands.RecordColdStart():
                 cold_start.record_cold_start(state, entry)
-                if state.rules_version < 2:
-                    legacy_rollback.record_cold_start(state)
-                else:
-                    self.positions.start_fence(entry.cold_start_id)
-                    cold_start.reopen_attempts(state, self.archive)
-            case commands.SettleAttempts() if state.rules_version >= 2:
+                self.positions.start_fence(entry.cold_start_id)
+                cold_start.reopen_attempts(state, self.archive)
+            case commands.SettleAttempts():
                 request_repair(state, entry)
                 super()._apply_entry(entry)
-            case commands.CloseBatch() if state.rules_version >= 3:
+            case commands.CloseBatch():
                 super()._apply_entry(entry)
                 advance_archived_positions(state)
             case commands.StartEpoch():
@@ -78,17 +73,11 @@ class RecoveryMachine(CoordinatorMachine):
                     epoch.start_epoch(state, self.positions, entry.lost_position.epoch)
             case commands.ConfirmSite():
                 self._confirm_site(entry)
-            case commands.CheckSite():
-                self._repeat_revocations(entry.lost_revocation_ids)
-                legacy_rollback.check_site(state, entry)
-            case commands.ConfirmView():
-                legacy_rollback.confirm_view(state, entry)
-                self.admission.retry_waiting()
             case _:
                 super()._apply_entry(entry)
-        if state.epoch != previous_epoch and state.rules_version >= 3:
+        if state.epoch != previous_epoch:
             epoch.release_quota_reservations(self)
-        state.log_sequence += state.rules_version >= 2
+        state.log_sequence += True
         cold_start.update_cold_start(state, self.archive.get_roster)
         has_cold_start_ended = had_cold_start and state.cold_start is None
         if has_cold_start_ended or cold_start.count_unchecked_sites(state) < unchecked_count:
@@ -103,8 +92,6 @@ class RecoveryMachine(CoordinatorMachine):
                     self.registry.analysts.confirm_operator_token(command)
             case commands.RecoverDataset() | commands.RecoverSchema() | commands.RecoverRoster():
                 apply_registry_command(self, command)
-                if isinstance(command, commands.RecoverRoster) and command.was_active:
-                    legacy_repair.propose_recovered_roster(self, command.roster)
                 self._refresh_datasets()
             case commands.RecordNetworks():
                 record_networks(self, command)
@@ -120,43 +107,28 @@ class RecoveryMachine(CoordinatorMachine):
             case commands.FinishRepair():
                 finish_repair(self.state, command)
                 self._retry_after_report()
-            case commands.RemoveSite() if self.state.rules_version >= 3:
+            case commands.RemoveSite():
                 super()._run_command(command)
                 if command.site in self.state.awaited_sites:  # It can be absent from `sites`.
                     self.state.awaited_sites.remove(command.site)
             case commands.ExtendSchema():
                 check_new_columns(self, command)
                 return super()._run_command(command)
-            case commands.RecoverReleases():
-                legacy_repair.recover_releases(self, command)
-            case commands.FinishRecovery():
-                self.state.repaired_sites.append(command.site)
-            case commands.ProposeRoster() | commands.ChangeRoster():
-                super()._run_command(command)
-                legacy_repair.record_roster_change(self.state, command.dataset)
             case _:
                 return super()._run_command(command)
         return Outcome()
 
     def _start_incarnation(self, entry: commands.StartIncarnation) -> None:
         state = self.state
-        if entry.rules_version and is_override_unrecorded(state, entry.term):
+        if is_override_unrecorded(state, entry.term):
             suspension.record_rollback(state)
-        if entry.rules_version < 2:
-            legacy_rollback.detect_rollback(state, entry)
-        else:
-            self.positions.start_segment(entry.nonce + entry.term.to_bytes(8))
-            if state.rollback is not None and state.rollback.needs_id:
-                epoch.start_epoch(state, self.positions)
-            elif legacy_rollback.is_rollback_unfinished(state, self.archive):
-                epoch.close_datasets(state)  # The sites have accounted for its `rollback_id`.
+        self.positions.start_segment(entry.nonce + entry.term.to_bytes(8))
+        if state.rollback is not None and state.rollback.needs_id:
+            epoch.start_epoch(state, self.positions)
         super()._apply_entry(entry)
 
     def _record_override(self, override_id: bytes) -> None:
-        if self.state.rules_version < 2:
-            legacy_rollback.assign_rollback_id(self.state, override_id)
-        else:
-            epoch.start_epoch(self.state, self.positions)
+        epoch.start_epoch(self.state, self.positions)
 
     def _confirm_site(self, entry: commands.ConfirmSite) -> None:
         state = self.state

@@ -58,17 +58,17 @@ class SiteChecks:
     def sign_unlogged_cancellations(self, link: Link) -> tuple[Cancellation, ...]:
         """Return none before the site's repair, because they could evict the lost ones there."""
         state, unlogged = self._state, self._list_unlogged(link)
-        if not unlogged or link.last_cancellation_ids is None:
+        if not unlogged:
             return ()
         if state.needs_report(link.name) or state.needs_repair(link.name):
             return ()
         return tuple(map(self._signer.sign_cancellation, unlogged))
 
     def _list_unlogged(self, link: Link) -> list[Cancellation]:
-        if not self._state.cancellations or link.protocol_version < 8:
+        if not self._state.cancellations:
             return []
         datasets, last_ids = self._state.sites[link.name].datasets, link.last_cancellation_ids
-        return list_later_cancellations(self._state.cancellations, datasets, last_ids or {})
+        return list_later_cancellations(self._state.cancellations, datasets, last_ids)
 
     def confirm_site(self, link: Link, status: Status, now_ms: float) -> None:
         """Log the report that a cold start or an epoch awaits, once the site is fenced."""

@@ -16,8 +16,7 @@ def record_rollback(state: CoordinatorState) -> None:
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True
     disable_sign_on(state)
-    if state.rules_version >= 3:
-        await_invited_sites(state, state.time_ms)
+    await_invited_sites(state, state.time_ms)
     state.invitations = {name: item for name, item in state.invitations.items() if item.is_used}
     state.offer_version += 1
 
@@ -56,7 +55,7 @@ def confirm_sites(
     if not is_repeat:
         state.has_skipped_check |= state.get_open_check() is not None
         check = state.get_open_check()
-        if check is not None and not check.has_rollback_id and state.rules_version >= 3:
+        if check is not None and not check.has_rollback_id:
             state.skipped_sites = check.unchecked_sites
         state.cold_start = state.nonmember_check = None
     if state.rollback is not None:

@@ -7,7 +7,6 @@ import msgspec
 from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
-from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.protocol.messages import (
     Cancellation,
     Decision,
@@ -56,7 +55,7 @@ class NetworkRecord(Message, frozen=True):
     sites: tuple[str, ...]
     snapshots: tuple[str, ...]
     as_of: tuple[str | None, ...]
-    missing_sites: Since8[tuple[str, ...]] = ()  # As `Dataset.missing_sites`, when it was recorded.
+    missing_sites: tuple[str, ...] = ()  # As `Dataset.missing_sites`, when it was recorded.
 
     @property
     def context(self) -> tuple[int, int]:
@@ -90,12 +89,10 @@ class Redirect(Message, frozen=True, tag=2):
 class RefusedRelease(Message, frozen=True, tag=3):
     refusal: Refusal
     personal_refusals: dict[str, Refusal] = msgspec.field(default_factory=dict)  # By analyst.
-    requesters: Since8[
-        tuple[str, ...]
-    ] = ()  # Of this and earlier refusals. Since `rules_version` 3.
-    dataset: Since8[str] = ""  # Set together with `requesters`.
+    requesters: tuple[str, ...] = ()  # Of this and earlier refusals. Empty before version 0.8.0.
+    dataset: str = ""  # Set together with `requesters`.
     # Lost entries requested it again, and can have published it. The id then counts as unknown.
-    has_lost_commit: Since8[bool] = False
+    has_lost_commit: bool = False
 
     @property
     def is_retryable(self) -> bool:
@@ -174,11 +171,6 @@ def _get_snapshot_index_key(*names: str) -> bytes:
     return _SNAPSHOT_INDEX + hash_fields("snapshot index", *map(str.encode, names))
 
 
-def _get_deferred_quota_key(dataset: str, site: str, snapshot: str, statistic_id: bytes) -> bytes:
-    names = map(str.encode, (dataset, site, snapshot))
-    return _DEFERRED_QUOTA + hash_fields("deferred quota", *names, statistic_id)
-
-
 @lru_cache(maxsize=64)
 def _intern_sites(sites: tuple[str, ...]) -> tuple[str, ...]:
     """The ledger's caches recognize the network snapshots of one roster by this identity."""
@@ -195,7 +187,7 @@ def describe_record(key: bytes, value: bytes) -> object:
     if kind == _CATALOGUE:
         return _decode_catalogue_entry(value)
     if kind == _NETWORK:
-        return omit_added_fields(_decode_network(value))
+        return _decode_network(value)
     if kind == _IDEMPOTENCY and value:
         return _decode_idempotency(value)
     return value if kind in (_DOCUMENT, _DOCUMENT_PART, _ROSTER, _CHARGES, LIBRARY_PREFIX) else None
@@ -219,11 +211,6 @@ class Archive:
     def find_roster(self, roster_id: bytes) -> Roster | None:
         record = self._records.get(_ROSTER + roster_id)
         return None if record is None else decode_roster(record)
-
-    def list_used_rosters(self) -> list[Roster]:
-        """Return the rosters that have a network snapshot, which a withdrawn proposal lacks."""
-        roster_ids = {_decode_network(item).roster_id for _, item in self._records.scan(_NETWORK)}
-        return list(filter(None, map(self.find_roster, sorted(roster_ids))))
 
     def list_network_ids(self, dataset: str, site: str, snapshot: str) -> list[bytes]:
         """Return the network snapshots in which `site` has `snapshot`. It reads all of them."""
@@ -395,7 +382,7 @@ class Archive:
         self._records.put(_CATALOGUE + number.to_bytes(8), encode(_omit_empty_end(*astuple(entry))))
 
     def get_catalogue_digest(self, number: int) -> bytes:
-        """Return a hash chain of the release ids through `number`; b"" before `rules_version` 3."""
+        """Return a hash chain of the release ids through `number`; b"" before version 0.8.0."""
         return self._records.get(_CATALOGUE_DIGEST + number.to_bytes(8)) or b""
 
     def extend_catalogue_digest(self, number: int, release_id: bytes | None) -> None:
@@ -471,9 +458,6 @@ class Archive:
         """
         return self.list_inherited_contexts(identifier + _POOLED_SUFFIX)
 
-    def add_inherited_pricings(self, identifier: bytes, pricings: list[tuple[int, int]]) -> None:
-        self.add_inherited_contexts(identifier + _POOLED_SUFFIX, pricings)
-
     def get_quota_charges(self, analyst: str, dataset: str) -> dict[str, int]:
         """Return the amounts by site. They are JSON, since MessagePack holds only 64 bits."""
         record = self._records.get(_get_quota_charges_key(analyst, dataset))
@@ -481,24 +465,6 @@ class Archive:
 
     def put_quota_charges(self, analyst: str, dataset: str, charges: dict[str, int]) -> None:
         self._records.put(_get_quota_charges_key(analyst, dataset), msgspec.json.encode(charges))
-
-    def put_reopened_payer(self, draw: tuple[str, str, str, bytes], analyst: str) -> None:
-        """Record that `analyst` had requested the uncharged `draw` before a rollback."""
-        self._records.put(_REOPENED_PAYER + _get_deferred_quota_key(*draw), analyst.encode())
-
-    def get_reopened_payer(self, draw: tuple[str, str, str, bytes]) -> str:
-        return (self._records.get(_REOPENED_PAYER + _get_deferred_quota_key(*draw)) or b"").decode()
-
-    def put_deferred_quota(self, draw: tuple[str, str, str, bytes], last_attempt: int) -> None:
-        """Mark a charge that cost no quota. `draw` is (dataset, site, snapshot, statistic id)."""
-        self._records.put(_get_deferred_quota_key(*draw), last_attempt.to_bytes(8))
-
-    def clear_deferred_quota(self, draw: tuple[str, str, str, bytes], attempt: int = 0) -> bool:
-        """Return whether `draw` had a mark whose `last_attempt` is at least `attempt`."""
-        record = self._records.get(key := _get_deferred_quota_key(*draw)) or b""
-        if is_marked := bool(record) and attempt <= int.from_bytes(record):
-            self._records.put(key, b"")
-        return is_marked
 
     def get_latest_release(self, request_key: bytes) -> tuple[bytes, bytes] | None:
         """Return the release id and the network snapshot id."""
@@ -586,15 +552,6 @@ class Archive:
         marker = _ABORTED_MARKER if is_aborted else b"\x01"
         for start in range(0, len(encoded), 8):
             self._records.put(_RELEASED_KEYS + encoded[start : start + 8], marker)
-
-    def list_recovered_network_ids(self, dataset: str) -> list[bytes]:
-        """Return the network snapshots that have a recovered release, in order of recovery."""
-        record = self._records.get(_RECOVERED_NETWORKS + dataset.encode())
-        return msgspec.msgpack.decode(record, type=list[bytes]) if record else []
-
-    def add_recovered_network_id(self, dataset: str, network_id: bytes) -> None:
-        if network_id not in (ids := self.list_recovered_network_ids(dataset)):
-            self._records.put(_RECOVERED_NETWORKS + dataset.encode(), encode([*ids, network_id]))
 
     def has_unsettled_attempt(self, number: int) -> bool:
         return self._records.get(_UNSETTLED + number.to_bytes(8)) is not None

@@ -6,7 +6,6 @@ import msgspec
 
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.library import ItemKind
 from stickystats.protocol.messages import (
     Cancellation,
@@ -49,10 +48,7 @@ class Admit(Message, frozen=True, tag=1):
     site_count: int = 0  # For which margins were resolved to costs; 0 fits any roster.
     value_count: int = 0  # Per site, over all definitions. Only for scheduling and packing.
     token_hash: bytes | None = None  # If set, it must be active when this is applied.
-    body_tag: int = 0  # Only in logs of version 0.3.0 or earlier.
-    # Those that the definitions read. An entry that version 0.3.0 or an earlier one logged has
-    # `None`, and is replayed by that version's rules, so that it keeps its outcome.
-    columns: tuple[str, ...] | None = None
+    columns: tuple[str, ...] = ()  # Those that the definitions read.
     # The body, if the definitions are too large for the catalogue to write them as a request.
     source: bytes = b""
     has_margin: bool = False
@@ -61,17 +57,14 @@ class Admit(Message, frozen=True, tag=1):
     # The schemas that `restricted_ids` were computed for. `None` if no schema needs that.
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
-    is_provisional: bool = False  # Only in logs of version 0.6.0.
-    redirected_key: str | None = None  # Only in logs of version 0.6.0.
-    is_redirect_checked: bool = False  # Likewise.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
     protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
     # Set without a pin, or if the API selected `network_snapshot_id` as an equivalent of one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
-    lookup_network_id: Since8[bytes | None] = None
-    # Per definition, for which its margin was resolved. Empty if all equal `site_count`, as they do
-    # before `rules_version` 3. See `registry.site_counts`.
-    margin_site_counts: Since8[tuple[int, ...]] = ()
+    lookup_network_id: bytes | None = None
+    # Per definition, for which its margin was resolved. Empty if all equal `site_count`.
+    # See `registry.site_counts`.
+    margin_site_counts: tuple[int, ...] = ()
 
 
 class BindIdempotencyKey(Message, frozen=True, tag=80):
@@ -87,29 +80,6 @@ class CancelRelease(Message, frozen=True, tag=85):
 
     analyst: str
     release_id: bytes
-
-
-class ResolvedForm(Message, frozen=True):
-    """The canonical form of some sources of an unresolved request, on its new network snapshot.
-
-    It has no `definitions` if the sources are invalid there. Only in logs of version 0.6.0.
-    """
-
-    release_id: bytes
-    network_snapshot_id: bytes
-    source_digests: tuple[bytes, ...]
-    definitions: tuple[bytes, ...] = ()
-    costs: tuple[str, ...] = ()  # In the unit of the budgets, one per definition.
-    value_count: int = 0
-    # Its release id in each inherited context of the network snapshot, with that context.
-    inherited_ids: tuple[tuple[bytes, tuple[int, int]], ...] = ()
-    restricted_ids: tuple[tuple[bytes, tuple[bytes, ...]], ...] = ()  # The items of `IdsBySchema`.
-    # Its release ids where the entries that a rollback lost can have published it.
-    recovered_ids: tuple[bytes, ...] = ()
-
-
-class ResolveRequest(ResolvedForm, frozen=True, tag=60):
-    other_forms: tuple[ResolvedForm, ...] = ()  # Of sources that are no longer equivalent.
 
 
 class RecordOutcome(Message, frozen=True, tag=81):
@@ -365,12 +335,11 @@ class RecoverSchema(Message, frozen=True, tag=43):
     dataset: str
     schema: bytes
     may_append: bool  # As a new version, if no version has all of its values.
-    version: Since8[int] = 0  # If set, it is appended only as that version, even if it is known.
+    version: int = 0  # If set, it is appended only as that version, even if it is known.
 
 
 class RecoverRoster(Message, frozen=True, tag=44):
     roster: Roster
-    was_active: bool = False  # Only in logs of version 0.6.0.
 
 
 class CopiedRelease(Message, frozen=True):
@@ -399,7 +368,7 @@ class FinishRepair(Message, frozen=True, tag=49):
     epoch: int
     sites: tuple[str, ...]
     awaited_sites: tuple[str, ...]  # As in `CoordinatorState`.
-    failures: Since8[tuple[tuple[str, str], ...]] = ()  # As its `repair_failures`; "" removes one.
+    failures: tuple[tuple[str, str], ...] = ()  # As its `repair_failures`; "" removes one.
 
 
 class RecoverCancellations(Message, frozen=True, tag=310):
@@ -427,39 +396,10 @@ class RecordDeniedCommits(Message, frozen=True, tag=400):
     commits: tuple[DeniedCommit, ...]
 
 
-class RecoveredRelease(Message, frozen=True):
-    network_snapshot_id: bytes
-    definitions: tuple[bytes, ...]
-    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
-    analyst: str
-    document: bytes  # In its stored form.
-    purpose: str = ""
-    site_times_ms: dict[str, int] = msgspec.field(default_factory=dict)  # Of each site's commit.
-    restrictions: tuple[Restriction, ...] = ()
-    inherited_contexts: tuple[tuple[int, int], ...] = ()  # As in `Archive`.
-    # The site, drawn statistic id and analyst of each draw that another analyst committed first.
-    earlier_payers: tuple[tuple[str, bytes, str], ...] = ()
-    attempt: int = 0  # The lowest number under which a site has committed it, or 0 if unknown.
-
-
-class RecoverReleases(Message, frozen=True, tag=45):
-    """Only in logs of version 0.6.0."""
-
-    positions: dict[str, Position]
-    releases: tuple[RecoveredRelease, ...]
-
-
-class FinishRecovery(Message, frozen=True, tag=46):
-    """Only in logs of version 0.6.0."""
-
-    site: str
-
-
 Command = (
     Admit
     | BindIdempotencyKey
     | CancelRelease
-    | ResolveRequest
     | RecordOutcome
     | CreateAnalyst
     | SetQuota
@@ -476,7 +416,6 @@ Command = (
     | CreateDataset
     | ProposeRoster
     | ExtendSchema
-    | RecordSiteCharges
     | RecordNetworks
     | RecordLostRevocations
     | ConfirmOperatorToken
@@ -489,8 +428,6 @@ Command = (
     | RecoverCancellations
     | RecordLostCommits
     | RecordDeniedCommits
-    | RecoverReleases
-    | FinishRecovery
     | InviteSite
     | RedeemInvitation
     | RemoveSite
@@ -519,7 +456,6 @@ GenesisItem = Command | GenesisSecret
 
 class Genesis(Message, frozen=True, tag=1):
     commands: tuple[Command, ...]
-    rules_version: int = 0  # See `CoordinatorState`.
 
 
 class Submission(Message, frozen=True, tag=2):
@@ -530,15 +466,12 @@ class Submission(Message, frozen=True, tag=2):
     floor: int  # The origin no longer waits for a lower sequence.
     time_ms: int
     command: Command
-    attempt_gap: int = 0  # Only in logs of version 0.3.0 or earlier.
     call: Call | None = None
 
 
 class RecordSiteEvent(Message, frozen=True, tag=3):
     site: str
     event: SiteEvent
-    # As in `ActivateRosters`. `None` stands for those of the datasets without `is_draining`.
-    drained_roster_ids: tuple[bytes, ...] | None = None
 
 
 class RecordVotes(Message, frozen=True, tag=70):
@@ -581,12 +514,6 @@ class Refuse(CloseAttempt, frozen=True, tag=5):
     is_personal: bool = False  # It concerns the payer, and not the other requesters.
 
 
-class Readmit(Refuse, frozen=True, tag=22):
-    """Only in logs of version 0.6.0 or earlier. The request stayed open, under a new number."""
-
-    requires_charged_draws: bool = False
-
-
 class SettleAttempts(Message, frozen=True, tag=20):
     """A dropped site's answers to the aborts of its superseded attempts."""
 
@@ -599,7 +526,7 @@ class CloseBatch(Message, frozen=True, tag=30):
     """Closes several attempts. `positions` stands for those of `entries`, which are empty."""
 
     positions: dict[str, Position]
-    entries: tuple[Publish | Refuse | Readmit, ...]
+    entries: tuple[Publish | Refuse, ...]
 
 
 class StartIncarnation(Message, frozen=True, tag=31):
@@ -608,8 +535,6 @@ class StartIncarnation(Message, frozen=True, tag=31):
     term: int
     highest_attempt: int
     step: int
-    keeps_legacy_charges: bool = False  # False in logs of version 0.4.0.
-    rules_version: int = 0  # See `CoordinatorState`.
     nonce: bytes = b""  # Random per process, for `CoordinatorState.log_chain_hash`.
 
 
@@ -636,28 +561,6 @@ class ConfirmSite(Message, frozen=True, tag=53):
     proved_attempts: tuple[tuple[bytes, int, tuple[EarlierPayer, ...]], ...] = ()
 
 
-class CheckSite(Message, frozen=True, tag=51):
-    """Only in logs of version 0.6.0."""
-
-    cold_start_id: bytes
-    site: str
-    last_attempt: int
-    lost_revocation_ids: tuple[bytes, ...]
-    confirmed_event_number: int = 0
-    has_lost_progress: bool = False
-
-
-class ConfirmView(Message, frozen=True, tag=58):
-    """Only in logs of version 0.6.0."""
-
-    rollback_id: bytes
-    site: str
-    event_number: int
-    unrecovered_charges: dict[str, str] = msgspec.field(default_factory=dict)  # By dataset.
-    # Without the possible commits of open attempts. `None` stands for `unrecovered_charges`.
-    min_unrecovered_charges: dict[str, str] | None = None
-
-
 class RecordGroupVersion(Message, frozen=True, tag=90):
     """The protocol version that a site, or the coordinator itself, has logged."""
 
@@ -665,26 +568,8 @@ class RecordGroupVersion(Message, frozen=True, tag=90):
     protocol_version: int  # It decreases if the site is restored from a backup.
 
 
-class AdoptRules(Message, frozen=True, tag=130):
-    """Follows a rise of the group's protocol version during a leader's term."""
-
-    rules_version: int  # See `CoordinatorState`.
-
-
 class ContinueSweeps(Message, frozen=True, tag=60):
     """See `admission`."""
-
-
-class ActivateRosters(Message, frozen=True, tag=61):
-    """Activates rosters for which `Dataset.is_draining` is set. Only in logs of version 0.6.0."""
-
-    drained_roster_ids: tuple[bytes, ...] | None = None  # `None` stands for all.
-
-
-class SkipAttempts(Message, frozen=True, tag=21):
-    """Only in logs of version 0.3.0 or earlier."""
-
-    last_attempt: int
 
 
 AnyEntry = (
@@ -695,20 +580,14 @@ AnyEntry = (
     | Publish
     | SaveDocumentPart
     | Refuse
-    | Readmit
     | SettleAttempts
     | CloseBatch
     | StartIncarnation
     | RecordColdStart
     | StartEpoch
     | ConfirmSite
-    | CheckSite
-    | ConfirmView
     | RecordGroupVersion
-    | AdoptRules
     | ContinueSweeps
-    | ActivateRosters
-    | SkipAttempts
 )
 
 decode_entry = msgspec.msgpack.Decoder(AnyEntry).decode

@@ -51,8 +51,7 @@ def _describe_state(state: CoordinatorState) -> dict[str, object]:
         "the invitations": state.invitations,
         "the revocations": sorted(state.revocation_ids),
     }
-    if state.rules_version >= 3:
-        parts |= {"the sign-on settings": state.sign_on, "the sessions": state.analyst_sessions}
+    parts |= {"the sign-on settings": state.sign_on, "the sessions": state.analyst_sessions}
     for name, analyst in state.analysts.items():
         parts[f"the token of {name}"] = (
             analyst.token_hash,

@@ -15,7 +15,6 @@ from stickystats.coordinator.state.admission.refusals import (
     find_own_refusal,
 )
 from stickystats.coordinator.state.admission.requests import Admission
-from stickystats.coordinator.state.admission.saved_release_lookup import index_legacy_releases
 from stickystats.coordinator.state.archive import (
     Archive,
     ClosedRelease,
@@ -25,13 +24,6 @@ from stickystats.coordinator.state.archive import (
 )
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
 from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
-from stickystats.coordinator.state.legacy.admission import LegacyAdmission
-from stickystats.coordinator.state.legacy.rollback import may_have_lost_quota_charge
-from stickystats.coordinator.state.legacy.upgrade import (
-    upgrade_to_rules_1,
-    upgrade_to_rules_2,
-    upgrade_to_rules_3,
-)
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Outcome,
@@ -41,7 +33,6 @@ from stickystats.coordinator.state.model import (
 )
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.library import Library
-from stickystats.coordinator.state.registry.revocations import assign_role_secrets
 from stickystats.protocol.messages import Position, Refusal
 from stickystats.protocol.state_format import decode_state
 
@@ -64,8 +55,8 @@ class CoordinatorMachine:
         self.archive = Archive(records)
         self.registry = Registry(self.state, self.archive)
         self.library = Library(self.state, records)
-        self._observer = observer
-        self._create_admission()
+        self.admission = Admission(self.state, self.archive, self.registry, observer)
+        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
         # Of the latest documents that matched no attempt. Not replicated.
         self.unmatched_release_ids: deque[bytes] = deque(maxlen=MAX_UNMATCHED_IDS)
         self.sweep_entry_count = 0  # `ContinueSweeps` entries that this object has applied.
@@ -98,32 +89,14 @@ class CoordinatorMachine:
         return versions
 
     def can_continue_sweeps(self) -> bool:
-        return self.state.unindexed_entry_count > 0 or sweeps.can_continue_sweeps(
-            self.state, self.admission
-        )
+        return sweeps.can_continue_sweeps(self.state, self.admission)
 
     def apply(self, entry: commands.AnyEntry) -> None:
-        rules_version = self.state.rules_version
         self._apply_entry(entry)
-        if self.state.rules_version and not rules_version:
-            upgrade_to_rules_1(self.state, self.admission)
-        if rules_version < 2 <= self.state.rules_version:
-            self._create_admission()
-            upgrade_to_rules_2(self.state, self.admission)
-            self._activate_held_rosters()
-        if rules_version < 3 <= self.state.rules_version:
-            upgrade_to_rules_3(self.state, self.archive, self.admission)
-            assign_role_secrets(self.state)
-            self._activate_held_rosters()
         if not (isinstance(entry, commands.Submission) and isinstance(entry.command, _ADMISSIONS)):
             if not isinstance(entry, _CACHE_PRESERVING_ENTRIES):
                 self.admission.clear_caches()
             self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
-
-    def _create_admission(self) -> None:
-        admission_class = LegacyAdmission if self.state.rules_version < 2 else Admission
-        self.admission = admission_class(self.state, self.archive, self.registry, self._observer)
-        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
 
     def _continue_sweeps(self, *, only_new: bool) -> None:
         superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
@@ -145,32 +118,22 @@ class CoordinatorMachine:
                 self.admission.catalogue.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
-                self._refresh_datasets(self._list_drained_names(entry))
-            case commands.ActivateRosters():
-                self._refresh_datasets(self._list_drained_names(entry))
+                self._refresh_datasets()
             case commands.SettleAttempts():
                 self.registry.record_position(entry.site, entry.position)
-                for number, charges in settle_attempts(self.state, self.archive, entry):
-                    defers_quota = may_have_lost_quota_charge(self.state, number)
-                    self.admission.catalogue.record_site_charges(charges, defers_quota=defers_quota)
+                for _, charges in settle_attempts(self.state, self.archive, entry):
+                    self.admission.catalogue.record_site_charges(charges)
                 for name in self.state.datasets:
                     update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
             case commands.StartIncarnation():
                 numbering.start_incarnation(self.state, entry)
-                self.state.keeps_legacy_charges |= entry.keeps_legacy_charges
             case commands.RecordGroupVersion():
                 self.state.protocol_versions[entry.group] = entry.protocol_version
-            case commands.AdoptRules():
-                self.state.rules_version = max(self.state.rules_version, entry.rules_version)
             case commands.ContinueSweeps():
                 self.sweep_entry_count += 1
-                index_legacy_releases(self.state, self.archive)
-            case commands.SkipAttempts():
-                self.state.last_attempt = max(self.state.last_attempt, entry.last_attempt)
             case commands.Genesis() if not self.state.is_initialized:
                 self.state.is_initialized = True
-                self.state.rules_version = entry.rules_version
                 for command in entry.commands:
                     self.registry.apply(command)
 
@@ -201,8 +164,7 @@ class CoordinatorMachine:
                 message = "the document of release %s matches no attempt: attempt=%d"
                 logger.error(message, entry.release_id.hex(), entry.attempt)
             self.admission.close(entry)
-        if self.state.rules_version >= 2:
-            self._activate_held_rosters()
+        self._activate_held_rosters()
 
     def _activate_held_rosters(self) -> None:
         if any(dataset.is_draining for dataset in self.state.datasets.values()):
@@ -230,7 +192,6 @@ class CoordinatorMachine:
     def _apply_submission(self, entry: commands.Submission) -> None:
         # A late duplicate of an admission would start a second attempt after the client was told
         # that the first was refused, or on the next snapshot, and charge for it.
-        numbering.replay_legacy_gaps(self.state, entry)
         sessions = self.state.sessions
         session = sessions[entry.origin] = sessions.pop(entry.origin, Session())
         if len(sessions) > MAX_SESSIONS:
@@ -260,14 +221,14 @@ class CoordinatorMachine:
                 return Outcome(refusal=error.refusal)
             outcome = self._apply_command(command)
             request = self.state.requests.get(outcome.release_id)
-            if request and isinstance(command, commands.Admit) and self.state.rules_version >= 3:
+            if request and isinstance(command, commands.Admit):
                 request.delivery.add_call_ids(command.analyst, (call.call_id,))
             return outcome
 
         def is_aborted(release_id: bytes) -> bool:
             """A client retries a retryable refusal with the same call."""
             release = self.get_visible_release(release_id)
-            if isinstance(command, commands.Admit) and self.state.rules_version >= 3:
+            if isinstance(command, commands.Admit):
                 refusal = find_own_refusal(self.archive, release, command.analyst)
                 return refusal is not None and refusal.code == "unavailable"
             return isinstance(release, RefusedRelease) and release.is_retryable
@@ -293,24 +254,17 @@ class CoordinatorMachine:
             return Outcome()
         if isinstance(command, commands.RecordOutcome):
             return Outcome(command.release_id, command.refusal)
-        if isinstance(command, commands.ResolveRequest):
-            if isinstance(self.admission, LegacyAdmission):
-                self.admission.supersession.resolve_request(command)
-            return Outcome()
         if isinstance(command, commands.AbandonReleases):
             self._abandon_releases(command)
             return Outcome()
         if isinstance(command, commands.SaveItem | commands.WithdrawItem):
             self.library.apply(command)
             return Outcome()
-        if isinstance(command, commands.RecordSiteCharges):
-            self.admission.catalogue.record_site_charges(command)
-            return Outcome()
         self.registry.apply(command)
         if isinstance(command, commands.SetQuota | commands.UpdateQuota | commands.SetDefaultQuota):
             self.admission.retry_waiting()
         elif isinstance(command, commands.SetToken):
-            if command.token_hash is None and self.state.rules_version >= 2:
+            if command.token_hash is None:
                 self.admission.cancellations.start_revocation_sweep(command.name)
         elif isinstance(command, commands.CreateAnalyst):
             self.admission.ledger.quotas.open_recovered_accounts(command.name)
@@ -324,29 +278,15 @@ class CoordinatorMachine:
             | commands.ProposeRoster
             | commands.ChangeRoster
             | commands.ExtendSchema,
-        ) or (
-            isinstance(command, commands.UpdateSite | commands.RedeemInvitation)
-            and self.state.rules_version >= 1
-        ):
+        ) or (isinstance(command, commands.UpdateSite | commands.RedeemInvitation)):
             self._refresh_datasets()
         return Outcome()
-
-    def _list_drained_names(
-        self, entry: commands.RecordSiteEvent | commands.ActivateRosters
-    ) -> list[str]:
-        if self.state.rules_version >= 2:
-            return []
-        datasets, roster_ids = self.state.datasets.items(), entry.drained_roster_ids
-        if roster_ids is not None:
-            return [name for name, item in datasets if item.proposed_roster_id in roster_ids]
-        is_activation = isinstance(entry, commands.ActivateRosters)
-        return [name for name, item in datasets if is_activation or not item.is_draining]
 
     def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:
         """In `drained_names`, no decided attempt holds the proposed roster."""
         for name in self.state.datasets:
             needs_drain = self.admission.supersession.is_roster_held
-            is_drained = name in drained_names or not self.state.rules_version
+            is_drained = name in drained_names
             is_roster_activated = self.registry.refresh_dataset(
                 name, None if is_drained else needs_drain
             )

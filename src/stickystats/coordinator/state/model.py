@@ -9,15 +9,12 @@ import msgspec
 
 from stickystats.coordinator.state.request_parts import (
     Delivery,
-    LegacyFields,
     QuotaReservation,
     RecordedVotes,
     RequestForm,
 )
 from stickystats.coordinator.state.sign_on_settings import SignOnSettings
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import Since8
-from stickystats.protocol.legacy_state import FormerlyInline
 from stickystats.protocol.messages import (
     CancellationLists,
     DatasetView,
@@ -59,8 +56,6 @@ class QuotaAccount(Account):
     common_charge: int = 0  # Caused at each of those sites, and not yet in the archive.
     # Versions up to 0.3.0 stored only this sum. It counts for each site that the archive lacks.
     legacy_charge: int = 0
-    # By site: the deferred charges that a recovery may still add. Admission counts them.
-    deferred_charges: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 class Identity(msgspec.Struct, forbid_unknown_fields=True):
@@ -83,13 +78,13 @@ class Analyst(msgspec.Struct, forbid_unknown_fields=True):
     has_default_quota: bool = False  # For the datasets that `quota` omits; otherwise no limit.
     token_expires_ms: int | None = None
     is_token_suspended: bool = False
-    quota_version: int = 0  # Counts the changes of `quota`, except under `rules_version` 0.
-    identity: Since8[Identity | None] = None  # See `registry.sign_on`.
+    quota_version: int = 0  # Counts the changes of `quota`.
+    identity: Identity | None = None  # See `registry.sign_on`.
     # `quota` and `has_default_quota`, while the provider's groups make this an administrator.
-    quota_before_promotion: Since8[tuple[dict[str, QuotaLimit], bool] | None] = None
+    quota_before_promotion: tuple[dict[str, QuotaLimit], bool] | None = None
     # The secret of the role's revocation id: the session hash of the latest promotion, so that each
     # demotion has another id. Otherwise the hash of the first token, once that is replaced.
-    promotion_id: Since8[bytes] = b""
+    promotion_id: bytes = b""
 
 
 class Site(msgspec.Struct, forbid_unknown_fields=True):
@@ -105,7 +100,7 @@ class Site(msgspec.Struct, forbid_unknown_fields=True):
     is_authority_lost: bool = False
     # By unsettled attempt: its payer at this site's drop, if not `UnsettledAttempt.payer`.
     unsettled_payers: dict[int, str] = {}
-    archived_position: Since8[Position | None] = None  # See `recovery.archived_positions`.
+    archived_position: Position | None = None  # See `recovery.archived_positions`.
 
 
 class PositionSample(msgspec.Struct, forbid_unknown_fields=True):
@@ -151,7 +146,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
     default_quota: QuotaLimit = "default"
-    default_margin: Since8[int | None] = None  # `None` is automatic; see `privacy.default_margin`.
+    default_margin: int | None = None  # `None` is automatic; see `privacy.default_margin`.
     retry_sweep: Sweep | None = None  # Over the waiting requests.
     needs_retry: bool = False  # Another such sweep must follow.
     # Until it ends, no attempt starts and no further roster becomes active.
@@ -164,12 +159,12 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
     # Dropped under a standing approval, and still in the roster that some steward approved.
-    missing_sites: Since8[tuple[str, ...]] = ()
-    revocation_sweeps: Since8[dict[str, Sweep]] = {}  # By analyst; see `admission.cancellation`.
-    min_schema_version: Since8[int] = 1  # Of a new current network snapshot. It never decreases.
+    missing_sites: tuple[str, ...] = ()
+    revocation_sweeps: dict[str, Sweep] = {}  # By analyst; see `admission.cancellation`.
+    min_schema_version: int = 1  # Of a new current network snapshot. It never decreases.
     # `proposed_roster_id` predates a rollback, whose lost entries can have replaced it.
-    is_proposal_restored: Since8[bool] = False
-    lost_roster_id: Since8[bytes | None] = None  # See `Gate.record_lost_roster`.
+    is_proposal_restored: bool = False
+    lost_roster_id: bytes | None = None  # See `Gate.record_lost_roster`.
 
     @property
     def accounts(self) -> dict[str, Account]:
@@ -215,7 +210,6 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
 class Requester(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     analyst: str
     purpose: str
-    rollback_id: bytes | None = None  # Only in checkpoints of version 0.6.0.
     is_cancelled: bool = False  # Only a payer, until its withdrawn attempt is closed.
 
     @property
@@ -250,16 +244,10 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
     dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
     document_part_keys: list[bytes] = []  # Saved, but not yet published.
 
-    form: FormerlyInline[RequestForm] = msgspec.field(default_factory=RequestForm)
-    quota: FormerlyInline[QuotaReservation] = msgspec.field(default_factory=QuotaReservation)
-    votes: FormerlyInline[RecordedVotes] = msgspec.field(default_factory=RecordedVotes)
-    delivery: FormerlyInline[Delivery] = msgspec.field(default_factory=Delivery)
-    legacy: FormerlyInline[LegacyFields] = msgspec.field(default_factory=LegacyFields)
-
-    @property
-    def is_legacy(self) -> bool:
-        """If so, its entries must write the records that version 0.3.0 wrote for them."""
-        return not self.quota.is_per_site
+    form: RequestForm = msgspec.field(default_factory=RequestForm)
+    quota: QuotaReservation = msgspec.field(default_factory=QuotaReservation)
+    votes: RecordedVotes = msgspec.field(default_factory=RecordedVotes)
+    delivery: Delivery = msgspec.field(default_factory=Delivery)
 
     @property
     def analyst(self) -> str:
@@ -282,20 +270,19 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
         """Return the size in bytes of each part, with the analyst whose share it takes."""
         payer, *others = self.requesters
         sizes = [(payer.analyst, self.body_size_bytes + payer.size_bytes)]
-        if others or self.legacy.sources:
+        if others:
             sizes += [(item.analyst, item.size_bytes) for item in others]
-            sizes += [(analyst, len(source)) for source, analyst in self.legacy.sources.items()]
         return sizes
 
     def copy(self, **changes: object) -> "Request":
         """Unlike `msgspec.structs.replace`, it shares no part with the original."""
-        names = ("form", "quota", "votes", "delivery", "legacy")
+        names = ("form", "quota", "votes", "delivery")
         parts = {name: msgspec.structs.replace(getattr(self, name)) for name in names}
         return msgspec.structs.replace(self, **parts | changes)
 
     def copy_without_attempt(self) -> "Request":
         request = self.copy(attempt=0, supersedes=[], document_part_keys=[])
-        request.quota = QuotaReservation(is_per_site=self.quota.is_per_site)
+        request.quota = QuotaReservation()
         request.votes, request.is_decided, request.withdrawal = RecordedVotes(), False, None
         return request
 
@@ -330,7 +317,6 @@ class Rollback(msgspec.Struct, forbid_unknown_fields=True):
     needs_id: bool = True  # Until the next `StartIncarnation` changes `rollback_id`.
     are_sites_suspended: bool = True  # Until the operator's `ConfirmSites`.
     last_attempt: int | None = None  # The last one that was started before the lost entries.
-    changed_rosters: list[str] = []  # Only for `legacy.repair`.
     removed_sites: list[str] = []  # Those that the restore's `ConfirmSites` has removed.
 
 
@@ -339,9 +325,8 @@ class ColdStart(msgspec.Struct, forbid_unknown_fields=True):
 
     cold_start_id: bytes
     unchecked_sites: list[str]
-    skipped_ranges: list[tuple[int, int]] = []  # Only in checkpoints of version 0.6.0.
     has_rollback_id: bool = False  # A new `rollback_id` covers whatever this log has lost.
-    lost_since_ms: Since8[int] = 0  # No lost entry has an earlier `time_ms`.
+    lost_since_ms: int = 0  # No lost entry has an earlier `time_ms`.
 
 
 class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
@@ -352,27 +337,19 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     catalogue_size: int = 0
     offer_version: int = 1  # Counts changes to sites, rosters and schemas.
     analysts: dict[str, Analyst] = {}
-    sign_on: Since8[SignOnSettings | None] = None
-    analyst_sessions: Since8[
-        dict[bytes, AnalystSession]
-    ] = {}  # By the hash of a token, oldest first.
+    sign_on: SignOnSettings | None = None
+    analyst_sessions: dict[bytes, AnalystSession] = {}  # By the hash of a token, oldest first.
     sites: dict[str, Site] = {}
     invitations: dict[str, Invitation] = {}  # By site.
     datasets: dict[str, Dataset] = {}
     requests: dict[bytes, Request] = {}  # By release id.
     sessions: dict[bytes, Session] = {}  # By origin, least recently used first.
-    keeps_legacy_charges: bool = False  # Version 0.4.0 set no `QuotaAccount.legacy_charge`.
-    # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
-    # entry raises it to `get_rules_version`, so that every entry replays with its first result.
-    rules_version: int = 0
     protocol_versions: dict[str, int] = {}  # By group; see `group_versions`.
     last_request_sequence: int = 0
-    unindexed_entry_count: int = 0  # Of the catalogue; see `earlier`.
     rollback: Rollback | None = None
     rollback_id: bytes = b""  # Random, and new after each rollback that this coordinator knows of.
     revocation_ids: list[bytes] = []  # Oldest first; see `revocations`.
-    revocation_sweeps: dict[str, Sweep] = {}  # As in `Dataset`, up to `rules_version` 2.
-    cancellations: Since8[CancellationLists] = {}  # See `recovery.repair.cancellations`.
+    cancellations: CancellationLists = {}  # See `recovery.repair.cancellations`.
     # Up to this number, an attempt may have been committed with no `RecordVotes` in this log:
     # by version 0.5.0 or an earlier one, or in the time that a rollback of version 0.6.0 lost.
     last_unrecorded_attempt: int = 0
@@ -384,11 +361,11 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch, sorted.
     awaited_sites: list[str] = []  # Absent from the latest repair, which needed their values.
-    repair_failures: Since8[dict[str, str]] = {}  # By site: why a release of it stays lost.
+    repair_failures: dict[str, str] = {}  # By site: why a release of it stays lost.
     # Those whose reports a `ConfirmSites` has skipped. Rebooted sites' checks stay open for them.
-    skipped_sites: Since8[list[str]] = []
-    position_sample: Since8[PositionSample | None] = None
-    last_archived_attempt: Since8[int] = 0  # Of the sample of the latest `Site.archived_position`.
+    skipped_sites: list[str] = []
+    position_sample: PositionSample | None = None
+    last_archived_attempt: int = 0  # Of the sample of the latest `Site.archived_position`.
     are_lost_commits_signed: bool = False  # False if version 0.6.0 can have decided any of them.
     has_skipped_check: bool = False  # A `ConfirmSites` has ended a check, and may hide a rollback.
     # The fields of a `LogPosition`; see `recovery.positions`.
@@ -396,10 +373,6 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     fence_id: bytes = b""
     log_sequence: int = 0
     log_chain_hash: bytes = b""
-    # Only in checkpoints of version 0.6.0; see `legacy.rollback`.
-    last_cold_start_attempt: int = 0
-    unrecovered_charges: dict[str, dict[str, int]] = {}
-    min_unrecovered_charges: dict[str, dict[str, int]] = {}
 
     def get_open_check(self) -> ColdStart | None:
         return self.cold_start or self.nonmember_check
@@ -432,25 +405,11 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     def list_revoked_requesters(self, dataset_name: str) -> list[str]:
         """Return the analysts whose open requests on the dataset a sweep has yet to cancel."""
         dataset = self.datasets.get(dataset_name)
-        return [*self.revocation_sweeps, *(dataset.revocation_sweeps if dataset else ())]
+        return list(dataset.revocation_sweeps if dataset else ())
 
     def record_reopened_attempts(self) -> None:
         attempts = (request.attempt for request in self.requests.values())
         self.reopened_attempts |= dict.fromkeys(filter(None, attempts))
-
-    def predates_rollback(self, request: Request) -> bool:
-        """Only in logs of version 0.6.0: whether lost entries can have ended `request`."""
-        needs_id = self.rollback is not None and self.rollback.needs_id
-        return self.rules_version == 1 and (
-            needs_id or request.legacy.rollback_id != self.rollback_id
-        )
-
-    def may_have_sent_commit(self, request: Request) -> bool:
-        """Return whether any leader can have sent a commit of its attempt or of a predecessor."""
-        if self.rules_version >= 2:
-            return request.is_decided
-        is_unrecorded = min((request.attempt, *request.supersedes)) <= self.last_unrecorded_attempt
-        return bool(request.votes.signatures) or is_unrecorded or not self.rules_version
 
 
 def select_later_dates(site_times_ms: dict[str, int], time_ms: int) -> dict[str, int]:

@@ -7,7 +7,7 @@ reuse the numbers of the history that it lost, even before the sites have report
 """
 
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
-from stickystats.coordinator.state.commands import StartIncarnation, Submission
+from stickystats.coordinator.state.commands import StartIncarnation
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import SparseFloor
 
@@ -15,26 +15,16 @@ COUNTER_BITS = 24  # A counter that overflows moves on to the next incarnation.
 MAX_INCARNATION_STEP = 4096
 
 
-def create_incarnation_entry(
-    term: int, highest_attempt: int, origin: bytes, rules_version: int
-) -> StartIncarnation:
+def create_incarnation_entry(term: int, highest_attempt: int, origin: bytes) -> StartIncarnation:
     """`highest_attempt` is the highest that a site reports, and `origin` is random per process."""
     step = 1 + int.from_bytes(origin) % MAX_INCARNATION_STEP
-    return StartIncarnation(
-        term,
-        highest_attempt,
-        step,
-        keeps_legacy_charges=True,
-        rules_version=rules_version,
-        nonce=origin,
-    )
+    return StartIncarnation(term, highest_attempt, step, origin)
 
 
 def is_override_unrecorded(state: CoordinatorState, term: int) -> bool:
     """Return whether the quorum was overridden between the latest incarnation and `term`."""
     # The overridden replica's own term may have been lower than that incarnation's.
-    is_far_ahead = term - state.incarnation_term > OVERRIDE_TERM_INCREMENT // 2
-    return is_far_ahead and bool(state.incarnation_term or state.rules_version)
+    return term - state.incarnation_term > OVERRIDE_TERM_INCREMENT // 2
 
 
 def get_incarnation_base(state: CoordinatorState, entry: StartIncarnation) -> int:
@@ -43,17 +33,12 @@ def get_incarnation_base(state: CoordinatorState, entry: StartIncarnation) -> in
 
 
 def start_incarnation(state: CoordinatorState, entry: StartIncarnation) -> None:
-    if entry.rules_version and not state.rules_version:
-        state.last_unrecorded_attempt = state.last_attempt
     state.last_attempt = get_incarnation_base(state, entry)
     state.incarnation_term = max(state.incarnation_term, entry.term)
-    state.rules_version = max(state.rules_version, entry.rules_version)
 
 
 def allocate_attempt_number(state: CoordinatorState) -> int:
     state.last_attempt += 1
-    if not state.incarnation_term:  # A log of version 0.3.0 or earlier followed the clock.
-        state.last_attempt = max(state.last_attempt, state.time_ms * 1000)
     return state.last_attempt
 
 
@@ -68,14 +53,3 @@ def create_sparse_floor(state: CoordinatorState) -> SparseFloor:
 def get_max_reported_attempt(time_ms: int) -> int:
     """Return the highest number that a site may report, so that it cannot exhaust the numbers."""
     return time_ms << 20
-
-
-def replay_legacy_gaps(state: CoordinatorState, entry: Submission) -> None:
-    """Skip the numbers that version 0.3.0 or earlier skipped before it applied `entry`."""
-    if state.incarnation_term:
-        return
-    session = state.sessions.get(entry.origin)
-    if session is None:
-        state.last_attempt += int.from_bytes(entry.origin[:3]) + entry.attempt_gap
-    elif entry.sequence >= session.floor and entry.sequence not in session.outcomes:
-        state.last_attempt += entry.attempt_gap

@@ -1,12 +1,8 @@
-"""The parts of a `Request`, by concern.
-
-Versions up to 0.7.0 stored their fields in the request itself, so each keeps its stored name.
-"""
+"""The parts of a `Request`, by concern."""
 
 import msgspec
 from msgspec import field
 
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import MAX_CANCELLED_CALLS, EarlierPayer, Refusal
 
 
@@ -23,8 +19,6 @@ class QuotaReservation(msgspec.Struct, forbid_unknown_fields=True):
 
     amount: int = field(default=0, name="reserved_quota")
     extra: dict[str, int] = field(default_factory=dict, name="extra_quota")  # As `SiteAmounts`.
-    # False if admitted by version 0.3.0 or an earlier one.
-    is_per_site: bool = field(default=False, name="is_quota_per_site")
 
 
 class RecordedVotes(msgspec.Struct, forbid_unknown_fields=True):
@@ -41,37 +35,13 @@ class Delivery(msgspec.Struct, forbid_unknown_fields=True):
     """Which outcome each requester gets, and under which idempotency keys."""
 
     key_groups: list[int] = []  # See `IdempotencyRecord`.
-    key_groups_by_analyst: Since8[
-        dict[str, int]
-    ] = {}  # Those of `key_groups` that a cancellation frees.
+    key_groups_by_analyst: dict[str, int] = {}  # Those of `key_groups` that a cancellation frees.
     personal_refusals: dict[str, Refusal] = {}  # By former requester; see `admission.refusals`.
     deferred_cancellations: tuple[str, ...] = ()  # Analysts; see `admission.cancellation`.
-    successor_id: Since8[bytes] = b""  # Of a recovered release, to which the abort redirects.
-    call_ids: Since8[dict[str, tuple[bytes, ...]]] = {}  # By analyst, for a `Cancellation`.
-    has_lost_commit: Since8[bool] = False  # Of another attempt; as in `RefusedRelease`.
+    successor_id: bytes = b""  # Of a recovered release, to which the abort redirects.
+    call_ids: dict[str, tuple[bytes, ...]] = {}  # By analyst, for a `Cancellation`.
+    has_lost_commit: bool = False  # Of another attempt; as in `RefusedRelease`.
 
     def add_call_ids(self, analyst: str, call_ids: tuple[bytes, ...]) -> None:
         merged_ids = tuple(dict.fromkeys(self.call_ids.get(analyst, ()) + call_ids))
         self.call_ids = self.call_ids | {analyst: merged_ids[-MAX_CANCELLED_CALLS:]}
-
-
-class Senders(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The analysts who sent one source of a request, and the groups of their idempotency keys."""
-
-    analysts: tuple[str, ...] = ()
-    key_groups: tuple[int, ...] = ()
-
-    def __or__(self, other: "Senders") -> "Senders":
-        analysts = tuple(dict.fromkeys(self.analysts + other.analysts))
-        return Senders(analysts, self.key_groups + other.key_groups)
-
-
-class LegacyFields(msgspec.Struct, forbid_unknown_fields=True):
-    """Only in the checkpoints and log entries of versions up to 0.6.0."""
-
-    idempotency_keys: list[bytes] = []  # Those that were bound under `rules_version` 0.
-    sources: dict[bytes, str] = {}  # See `legacy.sources`.
-    senders: dict[bytes, Senders] = {}
-    target_network_id: bytes = b""
-    requires_charged_draws: bool = False
-    rollback_id: bytes = b""

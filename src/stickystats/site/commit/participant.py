@@ -14,7 +14,6 @@ import msgspec
 from stickystats.consensus.interface import Group, Peer
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.protocol import messages
-from stickystats.protocol.added_fields import omit_added_fields, reset_added_fields
 from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import decode_query
@@ -24,7 +23,7 @@ from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.repair_queries import HistoryReader
 from stickystats.site.commit.replies import ReplySender, Route
-from stickystats.site.commit.reporting import Reporter, encode_status
+from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.commit.votes.checks import CheckRunner
@@ -38,11 +37,6 @@ from stickystats.site.commit.votes.planning import PreparePlanner
 from stickystats.site.state import commands
 from stickystats.site.state.machine import SiteMachine
 from stickystats.site.state.spending import MILLISECONDS_PER_HOUR
-from stickystats.site.state.steward.command_versions import (
-    check_coordinator_version,
-    convert_command,
-)
-from stickystats.versions import get_rules_version
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
 MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
@@ -89,10 +83,7 @@ class Participant:
         self._drafter = Drafter(group, start_job)
         self._responder: Responder | None = None  # Present while this replica leads.
         self._now_ms = self._hour_start_ms = 0.0
-        self._proposed_rules_version = 0  # In this term of leadership.
-        # The protocol version that each has stated on its current connection, or 0.
-        self._coordinators: dict[Peer, int] = {}
-        self._coordinator_version = 0  # Its protocol version; 0 until an acknowledgement.
+        self._coordinators: dict[Peer, None] = {}
         self._steward_callbacks: dict[tuple[int, int], Callable[[Exception | None], None]] = {}
         self._open_queries: dict[int, _OpenQuery] = {}  # By query id.
         self._history_queries: list[messages.HistoryQuery] = []
@@ -144,30 +135,21 @@ class Participant:
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
             callback(LeadershipLost())
-        self._proposed_rules_version = self.machine.state.rules_version
         if is_leader and not self.machine.state.key_check_value:
             check_value = self.machine.key_check_value
-            self._proposed_rules_version = version = get_rules_version(self._group.protocol_version)
-            fields = (check_value, self._genesis, version, self.may_have_lost_ledger)
+            fields = (check_value, self._genesis, self.may_have_lost_ledger)
             self._propose(commands.Genesis(self._get_time_ms(), *fields, self.join_rollback_id))
         if is_leader:
-            self._adopt_rules()
             self._record_restore()
             for event in self.unconfirmed_events:
                 self.check_position(event.position)
             self._forwarder.announce_leadership()
 
-    def _adopt_rules(self) -> None:
-        rules_version = get_rules_version(self._group.protocol_version)
-        if rules_version > self._proposed_rules_version:
-            self._proposed_rules_version = rules_version
-            self._propose(commands.AdoptRules(self._get_time_ms(), rules_version))
-
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         if not is_connected:
             self._coordinators.pop(peer, None)
             return
-        self._coordinators[peer] = 0  # It can have returned to a machine image of version 0.7.0.
+        self._coordinators[peer] = None
         if self.reporter is not None:
             self.reporter.request_offers()
 
@@ -185,21 +167,21 @@ class Participant:
     def flush(self) -> list[tuple[Peer, bytes]]:
         self.checks.inline_check_count = 0
         if self._responder is not None:
-            self._adopt_rules()
             self._responder.flush()
             if self._now_ms - self._hour_start_ms >= MILLISECONDS_PER_HOUR:
                 self._hour_start_ms = self._now_ms
                 self._propose(commands.RecordHour(self._get_time_ms()))
         output = self._forwarder.take_output(self._now_ms)
-        if self._history_queries:
-            output += [(peer, it) for it in self._take_queries() for peer in self._coordinators]
+        for payload in map(encode, self._history_queries):
+            output += [(peer, payload) for peer in self._coordinators]
+        self._history_queries.clear()
         output += self._recovery_answers
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             blocked_datasets = self.find_blocked_datasets()
             status = self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
-            payloads = {it: encode_status(status, it) for it in set(self._coordinators.values())}
-            output += [(peer, payloads[version]) for peer, version in self._coordinators.items()]
+            payload = encode(status)
+            output += [(peer, payload) for peer in self._coordinators]
         return output
 
     def receive(self, peer: Peer, payload: bytes) -> None:
@@ -209,11 +191,6 @@ class Participant:
             return messages.log_decode_error(peer.replica, payload, error)
         if isinstance(message, messages.Call):
             return self._forwarder.receive_call(peer, message, self._now_ms)
-        if isinstance(message, messages.VersionNotice):
-            return self._record_connection_version(peer, message.protocol_version)
-        if isinstance(message, messages.Acknowledgement):
-            self._coordinator_version = message.protocol_version
-            self._record_connection_version(peer, message.protocol_version)
         is_initialized = bool(self.machine.state.key_check_value)
         if self.reporter is None or self._responder is None or not is_initialized:
             return
@@ -246,12 +223,6 @@ class Participant:
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
 
-    def _record_connection_version(self, peer: Peer, version: int) -> None:
-        if self._coordinators.get(peer, version) != version:
-            self._coordinators[peer] = version
-            if self.reporter is not None and self.machine.state.cancellations:
-                self.reporter.request_status()
-
     def receive_from_replica(self, name: str, payload: bytes) -> None:
         message = _decode_message(payload)
         if isinstance(message, DelegatedPrepare):
@@ -275,11 +246,6 @@ class Participant:
         """
         if self.reporter is None:
             return callback(LeadershipLost())
-        try:
-            command = convert_command(command, self._group.protocol_version)
-            check_coordinator_version(command, self._coordinator_version)
-        except ValueError as error:
-            return callback(error)
         self._ticket_count += 1
         ticket = (self._group.term, self._ticket_count)
         self._steward_callbacks[ticket] = callback
@@ -314,7 +280,7 @@ class Participant:
         return Responder(
             self.machine,
             self._sealer,
-            ReplySender(self._forwarder, leader_nonce, lambda: self._coordinator_version),
+            ReplySender(self._forwarder, leader_nonce),
             self._planner,
             Delegator(self._group, leader_nonce),
             self._propose,
@@ -334,16 +300,6 @@ class Participant:
         if self.check_position(call.position) and self.machine.is_serving and is_checked:
             route = Route(forwarder, forwarded.caller, call.transmission)
             self._responder.receive_call(call, route)
-
-    def _take_queries(self) -> list[bytes]:
-        """One with `is_restoring` waits until the coordinator's protocol version is known."""
-        queries, self._history_queries, payloads = self._history_queries, [], []
-        for query in queries:
-            if self._coordinator_version or not query.is_restoring:
-                payloads.append(encode(reset_added_fields(query, self._coordinator_version)))
-            elif query.query_id in self._open_queries:
-                self._history_queries.append(query)
-        return payloads
 
     def _deliver_history_pages(self, reporter: Reporter) -> None:
         pages, self._history_pages = self._history_pages, {}
@@ -369,9 +325,7 @@ class Participant:
         reader = HistoryReader(self.machine, self._group.records, self._sealer, self._responder)
         body = reader.answer_query(query)
         position = self.machine.audit.get_position()
-        answer = messages.RecoveryAnswer(
-            position, message.query_id, encode(omit_added_fields(body))
-        )
+        answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
         self._recovery_answers.append((peer, encode(answer)))
 
     def _save_revocations(self, revocation_ids: tuple[bytes, ...]) -> None:
@@ -419,10 +373,9 @@ class Participant:
 
     def _check_coordinator(self, message: messages.Acknowledgement | messages.HistoryPage) -> None:
         state, rollback_id = self.machine.state, message.rollback_id
-        # An answer to an earlier leader can predate the rollbacks of both sides. Protocol version 7
-        # names no leader.
+        # An answer to an earlier leader can predate the rollbacks of both sides.
         is_fresh = isinstance(message, messages.HistoryPage) or (
-            self.reporter is not None and message.leader_nonce in (self.reporter.leader_nonce, b"")
+            self.reporter is not None and message.leader_nonce == self.reporter.leader_nonce
         )
         is_final = isinstance(message, messages.Acknowledgement) and not message.is_cold_start
         is_final &= is_fresh

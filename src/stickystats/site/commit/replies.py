@@ -1,6 +1,5 @@
 """Sends a site leader's answer to each copy of a call, and to its resends."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -34,9 +33,9 @@ class _SavedReply:
     size_bytes: int
     transmission: int = -1  # The latest that was answered.
 
-    def encode_payloads(self, route: Route, protocol_version: int) -> dict[str, bytes]:
+    def encode_payloads(self, route: Route) -> dict[str, bytes]:
         reply = self.reply
-        if route.transmission > 1 and protocol_version >= 8:
+        if route.transmission > 1:
             reply = replace(reply, transmission=route.transmission)
         if not self.collector:
             return {route.caller: encode(reply)}
@@ -45,10 +44,7 @@ class _SavedReply:
 
 
 class ReplySender:
-    def __init__(
-        self, forwarder: Forwarder, leader_nonce: bytes, get_coordinator_version: Callable[[], int]
-    ) -> None:
-        self._get_coordinator_version = get_coordinator_version
+    def __init__(self, forwarder: Forwarder, leader_nonce: bytes) -> None:
         self._leader_nonce = leader_nonce
         self._forwarder = forwarder
         self._sent: RecentCalls[_SavedReply] = RecentCalls()
@@ -73,7 +69,7 @@ class ReplySender:
             payloads = {}
             max_bytes = MAX_COPIED_COLLECTOR_BYTES if saved.collector else MAX_COPIED_BYTES
             if saved.size_bytes <= max_bytes or route.transmission > saved.transmission:
-                payloads = saved.encode_payloads(route, self._get_coordinator_version())
+                payloads = saved.encode_payloads(route)
                 saved.transmission = route.transmission
             self._forwarder.send_message(route.forwarder, ForwardedReplies(call_id, payloads))
         return True

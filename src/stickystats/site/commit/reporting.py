@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.messages import (
     Acknowledgement,
     BlockReason,
@@ -15,7 +14,6 @@ from stickystats.protocol.messages import (
     DatasetOffer,
     Decision,
     Status,
-    encode,
     get_last_cancellation_ids,
 )
 from stickystats.site.commit.limits import needs_sparse_floor
@@ -30,12 +28,6 @@ STATUS_INTERVAL_MS = 1000.0
 PENDING_STATUS_INTERVAL_MS = 200.0
 # A cheating coordinator controls the size of a decision. An honest one needs about 100 bytes each.
 MAX_PROOF_BYTES = 8 * 2**20
-
-
-def encode_status(status: Status, protocol_version: int) -> bytes:
-    """`protocol_version` is 0 if unknown. The event then waits, since it could lose its fields."""
-    status = status if protocol_version else replace(status, event=None)
-    return encode(reset_added_fields(status, protocol_version))
 
 
 class Reporter:
@@ -157,7 +149,7 @@ class Reporter:
     def take_cancellation_entry(self, time_ms: int) -> SaveCancellations | None:
         """Return the cancellations of the latest acknowledgement, once."""
         assert self.acknowledgement is not None
-        received = self.acknowledgement.cancellations if self._group.protocol_version >= 8 else ()
+        received = self.acknowledgement.cancellations
         proposed, self._proposed_cancellations = self._proposed_cancellations, received
         return SaveCancellations(time_ms, received) if received not in ((), proposed) else None
 

@@ -1,12 +1,11 @@
 """The entries of a site's replicated log."""
 
+from collections.abc import Callable
 from typing import Literal
 
 import msgspec
-import zstandard
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     Cancellation,
     DatasetView,
@@ -108,9 +107,9 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     origin: ReleaseOrigin | None = None
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
     roster_id: bytes = b""
-    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
+    payers: SignedPayers = msgspec.field(default_factory=dict)
     # Of an attempt in doubt. It proves the site's later commit.
-    decision: Since8[Decision | None] = None
+    decision: Decision | None = None
 
     @property
     def definitions(self) -> tuple[bytes, ...]:
@@ -159,10 +158,10 @@ class Resume(Message, frozen=True, tag=9):
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
     # These keep their votes, and other closed attempts are refunded. With `None`, all keep them.
     superseded_attempts: tuple[int, ...] | None = None
-    rollback_id: Since8[bytes | None] = None  # The coordinator's, when `open_attempts` were read.
+    rollback_id: bytes | None = None  # The coordinator's, when `open_attempts` were read.
     # Like `expected_charged`, for the approvals.
-    expected_roster_ids: Since8[tuple[bytes, ...]] = ()
-    expected_schema_counts: Since8[dict[str, int]] = msgspec.field(default_factory=dict)
+    expected_roster_ids: tuple[bytes, ...] = ()
+    expected_schema_counts: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
@@ -180,7 +179,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     pooled_max_colluding: int | Literal["none"] | None = None
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
-    max_dropped_sites: Since8[int | None] = None  # `confirmed_roster_id` applies to it too.
+    max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -216,14 +215,9 @@ class Entry(Message, frozen=True):
 class Genesis(Entry, frozen=True, tag=1):
     key_check_value: bytes
     commands: tuple[StewardCommand, ...]
-    rules_version: int = 0  # In effect after `commands`; see `SiteState`.
     is_cold_start: bool = False  # The site may have had an earlier ledger, which is lost.
     # The coordinator's rollback id at the join. Earlier rollbacks lost nothing of the site.
     join_rollback_id: bytes = b""
-
-
-class AdoptRules(Entry, frozen=True, tag=17):
-    rules_version: int  # See `SiteState`.
 
 
 class StewardCall(Message, frozen=True):
@@ -282,17 +276,16 @@ class CommitAttempt(AttemptEntry, frozen=True, tag=4):
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
     keeps_charge: bool | None = None
     floor: int = 0
-    payer: str = ""  # Only in logs of version 0.6.0.
     is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
-    is_reopened: Since8[bool] = False  # See `Abort.reopened_attempts`.
-    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
+    is_reopened: bool = False  # See `Abort.reopened_attempts`.
+    payers: SignedPayers = msgspec.field(default_factory=dict)
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt
 
 
 class AttemptBatch(Entry, frozen=True, tag=16):
-    """All that one call changes. Up to version 0.3.0, each of `entries` was logged by itself."""
+    """All that one call changes."""
 
     call_id: bytes
     entries: tuple[AnyAttemptEntry, ...]
@@ -330,7 +323,6 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
     is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
     # If set, the entry changes only a ledger that has this id. A delayed message has an older one.
     expected_rollback_id: bytes | None = None
-    rollback_attempt: int = 0  # Only in logs of version 0.6.0.
 
 
 class RecordLogPosition(Entry, frozen=True, tag=70):
@@ -340,12 +332,6 @@ class RecordLogPosition(Entry, frozen=True, tag=70):
     replaced_position: LogPosition | None
     event_number: int  # The latest of this site's events in the log up to `log_position`.
     open_attempts: tuple[int, ...] | None = None
-
-
-class ConfirmEvent(Entry, frozen=True, tag=58):
-    """Only in logs of version 0.6.0."""
-
-    number: int
 
 
 class RecordHour(Entry, frozen=True, tag=51):
@@ -380,16 +366,13 @@ AnyEntry = (
     Genesis
     | SaveRevocations
     | SaveCancellations
-    | AdoptRules
     | StewardAction
     | AttemptBatch
-    | AnyAttemptEntry
     | RecordSourceCheck
     | CheckPosition
     | RecordRestore
     | RecordColdStart
     | RecordLogPosition
-    | ConfirmEvent
     | CheckCoordinator
     | RecordHour
     | PinOfferedRoster
@@ -397,11 +380,5 @@ AnyEntry = (
     | RaiseSparseFloor
 )
 
-_entry_decoder: msgspec.msgpack.Decoder[AnyEntry] = msgspec.msgpack.Decoder(AnyEntry)
+decode_entry: Callable[[bytes], AnyEntry] = msgspec.msgpack.Decoder(AnyEntry).decode
 decode_genesis = msgspec.msgpack.Decoder(tuple[StewardCommand, ...]).decode
-
-
-def decode_entry(encoded: bytes) -> AnyEntry:
-    # Only versions up to 0.3.0 compressed entries: their size then depended on unpaid values.
-    is_compressed = encoded.startswith(zstandard.FRAME_HEADER)
-    return _entry_decoder.decode(zstandard.decompress(encoded) if is_compressed else encoded)

@@ -114,7 +114,7 @@ class DrawLedger:
         """Return the day under which `cost` is recorded. Only a restored charge has a `day`."""
         latest_day = max(dataset.latest_day, dataset.coordinator_day) if day is None else day
         day = self._state.get_day() if day is None else day
-        spending.add_spending(dataset, cost, day, latest_day, self._state.rules_version)
+        spending.add_spending(dataset, cost, day, latest_day)
         return day
 
     def _reserve_draws(self, dataset: Dataset, entry: PrepareAttempt, draws: RequestedDraws) -> int:

@@ -16,9 +16,7 @@ def raise_floor(ledger: "Ledger", state: SiteState, dataset_name: str, floor: in
         return
 
     def list_closed_numbers(numbers: Collection[int]) -> list[int]:
-        if state.rules_version:
-            return _list_numbers(numbers, dataset.floor, floor)
-        return [number for number in numbers if number < floor]
+        return _list_numbers(numbers, dataset.floor, floor)
 
     # A refusal would have asked this site, so an attempt that closed without it was published.
     for number in list_closed_numbers(dataset.in_doubt_releases):

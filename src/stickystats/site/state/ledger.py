@@ -29,7 +29,6 @@ from stickystats.site.state.policy import (
     EXCEEDED_TOTAL_REFUSAL,
     SOURCES_LOST_REFUSAL,
     UNACCOUNTED_TIME_REFUSAL,
-    UNPINNED_ROSTER_REFUSAL,
     check_budget,
     check_policy,
     check_pooled_output,
@@ -83,21 +82,19 @@ class Ledger(DrawLedger):
     ) -> Refusal | None:
         """Check everything but drift, against the state as it is now."""
         if entry.roster_id not in dataset.roster_versions:
-            # It was pinned when `entry` was created. The text is part of the audit hash.
-            is_legacy = self._state.rules_version < 3
-            return UNPINNED_ROSTER_REFUSAL if is_legacy else REPLACED_ROSTER_REFUSAL
+            return REPLACED_ROSTER_REFUSAL  # It was pinned when `entry` was created.
         if dataset.snapshots[entry.snapshot].is_retired:
             return Refusal("snapshot_retired", f"snapshot {entry.snapshot} is retired")
         if dataset.has_unaccounted_time and added_cost:
             return UNACCOUNTED_TIME_REFUSAL
         if dataset.are_sources_lost:
             return SOURCES_LOST_REFUSAL
-        if self._state.rules_version and dataset.charged + dataset.reserved > dataset.total:
+        if dataset.charged + dataset.reserved > dataset.total:
             # A restored draw adds no cost, but the coordinator may have invented it.
             return EXCEEDED_TOTAL_REFUSAL
         day = entry.time_ms // MILLISECONDS_PER_DAY
         return (
-            check_policy(dataset, entry, added_cost, day, self._state.rules_version)
+            check_policy(dataset, entry, added_cost, day)
             or check_pooled_output(dataset.policy, entry, self._read_roster)
             or check_budget(dataset, added_cost)
         )
@@ -105,9 +102,8 @@ class Ledger(DrawLedger):
     def prepare(self, dataset: Dataset, entry: PrepareAttempt) -> None:
         if entry.attempt in dataset.attempts or dataset.is_forgotten(entry.attempt):
             return
-        if self._state.rules_version:
-            dataset.latest_day = max(dataset.latest_day, self._state.get_day())
-            dataset.coordinator_day = entry.coordinator_day
+        dataset.latest_day = max(dataset.latest_day, self._state.get_day())
+        dataset.coordinator_day = entry.coordinator_day
         draws, added_cost = self.read_request(entry)
         refusal = check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
@@ -134,8 +130,7 @@ class Ledger(DrawLedger):
                 entry.restricted_ids,
             )
         )
-        if self._state.rules_version >= 3:
-            attempt.vote_sequence = self._state.sequence
+        attempt.vote_sequence = self._state.sequence
         for number in entry.supersedes:
             if number < entry.attempt:
                 self.abort_attempt(entry.dataset, number, "superseded")
@@ -177,12 +172,9 @@ class Ledger(DrawLedger):
             and attempt.state == "committed"
             and not attempt.is_unpublished
             and not entry.is_below_floor
-            and self._state.rules_version
         ):
             attempt.is_unpublished, detail = True, "the coordinator ended it after the commit"
-            self._append_outcome(
-                UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail, entry.payer
-            )
+            self._append_outcome(UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail)
         in_doubt_draws = self._state.datasets[entry.dataset].in_doubt_draws
         if entry.keeps_charge is not None and entry.attempt in in_doubt_draws:
             event: DoubtEvent = "abort_with_charge" if entry.keeps_charge else "abort_with_refund"

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from stickystats.consensus.comparison import LogicalView
-from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.site.state.audit import AUDIT_PREFIX
 from stickystats.site.state.draws import DRAW_PREFIX, VALUES_PREFIX, decode_draw
 from stickystats.site.state.machine import SiteMachine
@@ -42,7 +41,7 @@ def _describe_state(state: SiteState) -> dict[str, object]:
     for name, dataset in state.datasets.items():
         snapshots = {key: (it.binding, it.is_retired) for key, it in dataset.snapshots.items()}
         parts[f"the budget of {name}"] = dataset.get_budget()
-        parts[f"the policy of {name}"] = omit_added_fields(dataset.policy)
+        parts[f"the policy of {name}"] = dataset.policy
         parts[f"the rosters of {name}"] = sorted(dataset.roster_versions)
         parts[f"the snapshots of {name}"] = (dataset.current_snapshot, snapshots)
     return parts

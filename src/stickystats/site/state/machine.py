@@ -73,8 +73,6 @@ class SiteMachine:
             case commands.AttemptBatch():
                 if self._accept_log_position(entry.log_position):
                     self._apply_attempts(entry.entries)
-            case commands.PrepareAttempt() | commands.CommitAttempt() | commands.AbortAttempt():
-                self._apply_attempts([entry])
             case commands.StewardAction(call=commands.StewardCall() as call):
                 if self.calls.is_next_call(call):
                     self.calls.record_outcome(call, self.apply(replace(entry, call=None)) or "")
@@ -104,8 +102,6 @@ class SiteMachine:
                 ):
                     number = max(state.confirmed_event_number, entry.event_number)
                     state.confirmed_event_number = number
-            case commands.ConfirmEvent():
-                state.confirmed_event_number = max(state.confirmed_event_number, entry.number)
             case commands.CheckCoordinator():
                 self.administration.restoration.check_coordinator(entry)
             case commands.RaiseSparseFloor() if self.is_serving:
@@ -117,11 +113,6 @@ class SiteMachine:
                 self.administration.pin_offered_roster(entry.roster)
             case commands.UnpinRosters():
                 self.administration.unpin_rosters(state.datasets[entry.dataset], entry)
-            case commands.AdoptRules() if entry.rules_version > state.rules_version:
-                state.rules_version = entry.rules_version
-                # An event, so that the coordinator gets the fields that the views have gained.
-                self.audit.append_steward_event("upgrade", "", f"rules {entry.rules_version}")
-                self.administration.restoration.raise_exceeded_totals()
             case commands.Genesis() if not state.key_check_value:
                 state.key_check_value = entry.key_check_value
                 state.is_cold_start_unchecked = entry.is_cold_start
@@ -129,7 +120,6 @@ class SiteMachine:
                 self._check_noise_key()
                 for command in entry.commands:
                     self.administration.apply(command)
-                state.rules_version = entry.rules_version
         return None
 
     def _apply_attempts(self, entries: Iterable[commands.AnyAttemptEntry]) -> None:

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     CancellationLists,
     DatasetView,
@@ -58,7 +57,7 @@ class Attempt(msgspec.Struct, forbid_unknown_fields=True):
     is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
     commit_sequence: int = 0  # Of the audit event with its `Decision`, if it has one.
-    vote_sequence: Since8[int] = 0  # Of the audit event with its vote. 0 before `rules_version` 3.
+    vote_sequence: int = 0  # Of the audit event with its vote. 0 before version 0.8.0.
 
 
 class SpendingTime(NamedTuple):
@@ -117,7 +116,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
     in_doubt_releases: dict[int, bytes] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
-    in_doubt_payers: Since8[dict[int, SignedPayers]] = {}  # For `in_doubt_draws`.
+    in_doubt_payers: dict[int, SignedPayers] = {}  # For `in_doubt_draws`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -244,9 +243,6 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     datasets: dict[str, Dataset] = {}
     replacement_members: list[Member] = []  # The public keys after each `ReplaceKeys`.
     revocation_ids: list[bytes] = []  # The coordinator's, kept in case it is rolled back.
-    # Selects the rules of `apply`. It is 0 in logs of version 0.5.0 or earlier, and a leader's
-    # entry raises it to `get_rules_version`, so that every entry replays with its first result.
-    rules_version: int = 0
     is_restore_unchecked: bool = False  # From a `RecordRestore` until the coordinator answers.
     restore_term: int = 0  # The Raft term of the latest `RecordRestore`.
     # Both sides have lost some time, in which the site may have used any dataset that it lacks.
@@ -257,12 +253,10 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
-    cold_start_sequence: Since8[int] = (
-        0  # Old disks can have lost the commit of any vote up to this one.
-    )
+    cold_start_sequence: int = 0  # Old disks can have lost the commit of any vote up to this one.
     # Those that were open at an epoch while the site was stopped, for a `Resume` from before it.
-    epoch_attempts: Since8[tuple[int, ...] | None] = None
-    cancellations: Since8[CancellationLists] = {}  # Kept like `revocation_ids`.
+    epoch_attempts: tuple[int, ...] | None = None
+    cancellations: CancellationLists = {}  # Kept like `revocation_ids`.
 
     def is_fenced(
         self, position: LogPosition | None, replaced_position: LogPosition | None = None

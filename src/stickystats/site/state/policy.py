@@ -42,11 +42,11 @@ UNPINNED_ROSTER_REFUSAL = Refusal("site_policy", "the steward has not approved t
 
 
 def check_policy(
-    dataset: Dataset, entry: PrepareAttempt, added_cost: int, day: int, rules_version: int
+    dataset: Dataset, entry: PrepareAttempt, added_cost: int, day: int
 ) -> Refusal | None:
     """Check the steward's limits. `added_cost` covers the draws not yet reserved or charged."""
     policy, unit = dataset.policy, dataset.unit
-    refusal = check_requester(policy, entry.analyst, entry.purpose, rules_version)
+    refusal = check_requester(policy, entry.analyst, entry.purpose)
     refusal = refusal or check_draws(policy, unit, entry.draws)
     if refusal is not None or policy.period_cap is None:
         return refusal

@@ -19,17 +19,10 @@ MILLISECONDS_PER_HOUR = 3_600_000
 MAX_CLOCK_SKEW_MS = MILLISECONDS_PER_HOUR  # Within it, the site's clock alone defines midnight.
 
 
-def add_spending(
-    dataset: Dataset, cost: int, day: int, latest_day: int, rules_version: int
-) -> None:
+def add_spending(dataset: Dataset, cost: int, day: int, latest_day: int) -> None:
     """Record `cost` under `day`. It was spent on `latest_day` or earlier."""
     spending = dataset.spending_by_day
-    if day not in spending and not rules_version:
-        for expired_day in [item for item in spending if item <= day - SPENDING_HISTORY_DAYS]:
-            del spending[expired_day]
     spending[day] = spending.get(day, 0) + cost
-    if not rules_version:
-        return
     if dataset.spending_times.get(day) == (dataset.measured_hours, latest_day) and (
         len(spending) <= MAX_RECORDED_DAY_COUNT
     ):

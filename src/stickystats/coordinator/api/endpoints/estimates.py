@@ -207,7 +207,7 @@ def create_estimate(
                 unpaid_costs[statistic_id] = statistic_cost
         refusals = []
         if not isinstance(release, Saved):
-            earlier = find_earlier_release(machine.state, machine.archive, request)
+            earlier = find_earlier_release(machine.archive, request)
             earlier = select_newest_release(machine.archive, earlier, sufficient_digests)
             demand = admission.ledger.get_demand(request)
             cost = demand.quota.get_maximum()  # Different sites can pay different statistics.

@@ -69,11 +69,9 @@ def create_batch_job(
     return BatchJob(order.call_id, jobs, replies, combined_shares, order.release_ids)
 
 
-def _create_order(commit_round: Round, protocol_version: int) -> Order:
+def _create_order(commit_round: Round) -> Order:
     releases = [
         OrderedRelease(request.release_id, b"", ())
-        if protocol_version >= 8
-        else OrderedRelease(request.release_id, request.network_snapshot_id, request.definitions)
         for request in (attempt.request for attempt in commit_round.attempts)
     ]
     names, parts = commit_round.followers, list_parts(len(commit_round.links), len(releases))
@@ -125,7 +123,7 @@ class Assemblies:
 
     def start_collection(self, commit_round: Round) -> None:
         if commit_round.followers:
-            order = _create_order(commit_round, self._followers.protocol_version)
+            order = _create_order(commit_round)
             for name in order.collectors:
                 self._followers.send_message(name, order)
 
@@ -134,7 +132,7 @@ class Assemblies:
     ) -> None:
         """Every site has answered."""
         order, links, deadline_ms = (
-            _create_order(commit_round, self._followers.protocol_version),
+            _create_order(commit_round),
             commit_round.links,
             math.inf,
         )

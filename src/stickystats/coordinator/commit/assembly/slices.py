@@ -8,7 +8,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import msgspec
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group, Peer
@@ -96,10 +95,6 @@ class SliceCaller:
         """Send the reports that are due, and return the calls."""
         if now_ms >= self.deadline_ms:
             for leader, replies in self._reports.items():
-                self._group.send_to_replica(leader, self._encode_report(SliceReplies(replies)))
+                self._group.send_to_replica(leader, encode(SliceReplies(replies)))
             self._reports, self.deadline_ms = {}, math.inf
         return self._outbox.take_messages()
-
-    def _encode_report(self, report: SliceReplies) -> bytes:
-        """Omitting the added fields takes 20 times as long as encoding them."""
-        return (msgspec.msgpack.encode if self._group.protocol_version >= 8 else encode)(report)

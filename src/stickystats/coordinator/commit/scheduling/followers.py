@@ -43,10 +43,6 @@ class Followers:
         self._failure_times_ms = dict.fromkeys(self._names, -math.inf)
         self._progress_times_ms = dict.fromkeys(self._names, -math.inf)
 
-    @property
-    def protocol_version(self) -> int:
-        return self._group.protocol_version
-
     def send_message(self, name: str, message: Message) -> None:
         self._group.send_to_replica(name, encode(message))
 

@@ -19,10 +19,8 @@ MAX_ENTRY_CANCELLATIONS = 256
 
 def copy_cancellations(run: RepairRun, sites: list[str]) -> Task[None]:
     state, archive, services = run.machine.state, run.machine.archive, run.services
-    if state.rules_version < 3:
-        return
     query = ListCancellations(get_last_cancellation_ids(state.cancellations))
-    queries = {site: query for site in sites if services.get_link(site).protocol_version >= 8}
+    queries = dict.fromkeys(sites, query)
     for cancellations in (yield from run.query_sites(queries, list[Cancellation])).values():
         lost = [
             item

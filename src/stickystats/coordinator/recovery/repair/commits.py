@@ -18,7 +18,7 @@ from stickystats.coordinator.recovery.repair.successors import Successors
 from stickystats.coordinator.recovery.repair.tasks import Future, Task, wait_for_result
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
-from stickystats.protocol.messages import Decision, Position
+from stickystats.protocol.messages import Decision
 from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
 from stickystats.query.identity import get_statistic_id
 
@@ -160,14 +160,10 @@ class CommitReader:
 
     def _request_pages(self, cursors: dict[str, int]) -> Future[dict[str, recovery.CommitPage]]:
         queries = {
-            site: recovery.ListCommits(cursor, self._get_skipped_position(site))
+            site: recovery.ListCommits(cursor, self._skipped_positions.get(site))
             for site, cursor in cursors.items()
         }
         return Future(self._run.query_sites(queries, recovery.CommitPage))
-
-    def _get_skipped_position(self, site: str) -> Position | None:
-        is_supported = self._run.services.get_link(site).protocol_version >= 8
-        return self._skipped_positions.get(site) if is_supported else None
 
     def _select_lost_ids(self, pages: Iterable[recovery.CommitPage]) -> set[bytes]:
         """Look the ids up in the order of the pages, which is nearly that of their records."""

@@ -57,7 +57,7 @@ def _copy_schemas(run: RepairRun, site: str, name: str, digests: tuple[bytes, ..
         is_next = len(versions) == index and digests[:index] == tuple(
             map(get_schema_digest, versions)
         )
-        if is_next and is_trusted and run.machine.state.rules_version >= 3:
+        if is_next and is_trusted:
             # A digest does not identify it: a return to an earlier vocabulary repeats one.
             schema = yield from _fetch_schema(run, site, name, digest)
             yield from run.submit_command(commands.RecoverSchema(name, schema, True, index + 1))

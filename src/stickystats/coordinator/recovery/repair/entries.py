@@ -22,7 +22,7 @@ from stickystats.coordinator.state.drops.settlement import is_unsettled_and_exem
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Request, Requester
 from stickystats.coordinator.state.registry.schemas import find_schema_version, get_schema_versions
-from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes
+from stickystats.coordinator.state.request_parts import RecordedVotes
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, NO_PAYER, Refusal
 from stickystats.query.identity import get_statistic_id, hash_fields
@@ -36,7 +36,7 @@ DENIED_COMMIT_REFUSAL = Refusal(
 
 def start_repair(state: CoordinatorState) -> None:
     """Call before `epoch` rises."""
-    if state.rules_version >= 2 and not any(map(state.needs_repair, state.sites)):
+    if not any(map(state.needs_repair, state.sites)):
         state.are_lost_commits_signed = True
     state.repaired_sites = []
 
@@ -76,8 +76,7 @@ def copy_releases(machine: CoordinatorMachine, command: CopyReleases) -> None:
         if release.document:
             _record_inherited_contexts(machine, release)
             _withdraw_superseded_requests(machine, release)
-            if machine.state.rules_version >= 3:
-                machine.archive.rebind_key_groups(request.release_id)
+            machine.archive.rebind_key_groups(request.release_id)
         elif has_uncharged_draws(machine, release):
             names = map(str.encode, chain([release.dataset], *release.snapshots.items()))
             request.release_id, request.network_snapshot_id = b"", hash_fields("site", *names)
@@ -173,8 +172,6 @@ def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
 
     An unsettled attempt is also exempt if a drop has refused it as undecided, or under 0.7.0.
     """
-    if machine.state.rules_version < 3:
-        return False
     sites = (machine.state.sites[name] for name in release.snapshots)
     number = release.origin.attempt
     return machine.archive.is_attempt_abandoned(number) or any(
@@ -184,7 +181,7 @@ def _is_abandoned(machine: CoordinatorMachine, release: CopiedRelease) -> bool:
 
 def _withdraw_superseded_requests(machine: CoordinatorMachine, release: CopiedRelease) -> None:
     """Their sites can still have the attempts, which would then get a second document."""
-    if machine.state.rules_version < 3 or not (numbers := set(release.decision.supersedes)):
+    if not (numbers := set(release.decision.supersedes)):
         return
     release_id = release.origin.release_id
     refusal = Refusal("unavailable", f"release {release_id.hex()} has superseded the request")
@@ -205,7 +202,6 @@ def _create_request(release: CopiedRelease) -> Request:
         [Requester(release.origin.analyst, release.origin.purpose)],
         attempt=release.origin.attempt,
         restrictions=release.restrictions,
-        quota=QuotaReservation(is_per_site=True),
         votes=RecordedVotes(time_ms=release.origin.time_ms, site_times_ms=release.site_times_ms),
     )
 

@@ -40,10 +40,7 @@ def check_new_columns(machine: CoordinatorMachine, command: commands.ExtendSchem
     dataset, gate = machine.registry.get_dataset(schema.dataset), machine.admission.gate
     latest = decode_schema(dataset.schemas[-1])
     has_new_column = len(schema.columns) > len(latest.columns)
-    if machine.state.rules_version < 3:
-        if has_new_column and not dataset.is_open:
-            machine.registry.check_dataset_is_open(schema.dataset)
-    elif (
+    if (
         gate.awaits_sites(schema.dataset)
         and (has_new_column or _get_event_fields(schema) != _get_event_fields(latest))
         and not _is_needed_for_drop(machine, schema.dataset, command.schema)
@@ -74,9 +71,8 @@ def record_networks(machine: CoordinatorMachine, command: commands.RecordNetwork
         if roster := find_recordable_roster(machine, used):
             roster_id = machine.archive.put_roster(roster)
             machine.registry.create_network(used.dataset, roster_id, used.snapshots)
-            if machine.state.rules_version >= 3:  # A rollback can lose a drop and the return.
-                active_id = machine.state.datasets[used.dataset].roster_id
-                index_rosters(machine.archive, active_id, roster_id)
+            active_id = machine.state.datasets[used.dataset].roster_id
+            index_rosters(machine.archive, active_id, roster_id)
 
 
 def find_recordable_roster(machine: CoordinatorMachine, used: UsedNetwork) -> Roster | None:

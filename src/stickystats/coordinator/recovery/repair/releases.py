@@ -113,8 +113,6 @@ class ReleaseCopier:
 
     def log_lost_commits(self) -> Task[None]:
         """A refusal from before such a commit would report a paid release as free."""
-        if self._state.rules_version < 3:
-            return
         committed_ids = self._committed_ids.union(self._reader.successors.release_ids)
         release_ids = sorted(
             filter(partial(has_outdated_refusal, self._run.machine), committed_ids)
@@ -152,7 +150,7 @@ class ReleaseCopier:
         state, sites = self._state, self._reader.listed_sites - self._run.failed_sites
         return tuple(
             (site, cause)
-            for site in sorted(sites if state.rules_version >= 3 else ())
+            for site in sorted(sites)
             if (cause := self._failures.get(site, "")) != state.repair_failures.get(site, "")
         )
 

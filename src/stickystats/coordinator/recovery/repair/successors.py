@@ -28,7 +28,7 @@ class Successors:
             self._unsaved_ids[event.attempt] = event.release_id
         for old_id in filter(None, map(self._unsaved_ids.get, event.supersedes)):
             self.release_ids[old_id] = event.release_id
-        if UNPUBLISHED_MARKER in event.supersedes and self._state.rules_version >= 3:
+        if UNPUBLISHED_MARKER in event.supersedes:
             for attempt in set(event.supersedes) - {UNPUBLISHED_MARKER}:
                 self._sites[event.release_id].setdefault(attempt, set()).add(site)
                 self._ids_by_attempt[attempt].add(event.release_id)

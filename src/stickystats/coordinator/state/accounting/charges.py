@@ -67,7 +67,7 @@ class Charges:
         archive, histories = self._archive, {}
         for statistic_id in statistic_ids:
             network_ids = archive.list_charged_network_ids(dataset, statistic_id)
-            if network_ids and self._state.rules_version:
+            if network_ids:
                 histories[statistic_id] = network_ids
             else:
                 archive.put_charged_network_ids(dataset, statistic_id, (*network_ids, network_id))

@@ -47,14 +47,6 @@ def _sum_costs(all_sites: Sites, costs: Iterable[tuple[Sites, int]]) -> SiteAmou
     return SiteAmounts(all_sites, common, extra)
 
 
-def _get_quota_amounts(
-    request: Request, uncharged: SiteAmounts, uncharged_ids: Iterable[bytes]
-) -> SiteAmounts:
-    if request.quota.is_per_site:
-        return uncharged
-    return SiteAmounts(uncharged.sites, sum(request.costs[key] for key in uncharged_ids), {})
-
-
 class Ledger:
     def __init__(self, state: CoordinatorState, archive: Archive) -> None:
         self._state = state
@@ -95,16 +87,8 @@ class Ledger:
             (self._holders.get_unheld_sites(request, statistic_id, sites), cost)
             for statistic_id, (sites, cost) in uncharged.items()
         ]
-        amounts = _sum_costs(site_order := network.record.sites, uncharged.values())
-        if request.is_legacy:
-            names = (site for sites, _ in uncharged.values() for site in sites)
-            site_order = tuple(dict.fromkeys(names))
-        return Demand(
-            amounts,
-            _sum_costs(amounts.sites, unreserved),
-            _get_quota_amounts(request, amounts, uncharged),
-            site_order,
-        )
+        amounts = _sum_costs(network.record.sites, uncharged.values())
+        return Demand(amounts, _sum_costs(amounts.sites, unreserved), amounts, amounts.sites)
 
     def reserve(self, request: Request, demand: Demand) -> None:
         if request.restrictions:  # `Holders` reads these records.
@@ -137,7 +121,7 @@ class Ledger:
         if request.votes.earlier_payers:
             uncharged = self._charge_other_payers(request, uncharged)
             amounts = _sum_costs(network.record.sites, uncharged.values())
-        return _get_quota_amounts(request, amounts, uncharged)
+        return amounts
 
     def charge_with_quota(self, request: Request, partial_network_id: bytes) -> None:
         """As `charge`, and charge the payer's quota at the sites of `partial_network_id`."""
@@ -171,11 +155,7 @@ class Ledger:
 
     def publish(self, request: Request) -> None:
         amounts = self.charge(request, request.network_snapshot_id)
-        account = self.quotas.get_account(request.analyst, request.dataset)
-        if not request.is_legacy or account.roster_id:
-            self._charge_quota(request, amounts)
-        else:
-            account.charged += amounts.common
+        self._charge_quota(request, amounts)
         self._remove_holder(request)
 
     def refund(self, request: Request) -> None:
@@ -185,7 +165,7 @@ class Ledger:
 
     def _find_first_time_amounts(self, request: Request, network: Network) -> SiteAmounts | None:
         """Return None unless every site and the payer pay for every statistic, as is usual."""
-        if request.restrictions or request.votes.earlier_payers or request.is_legacy:
+        if request.restrictions or request.votes.earlier_payers:
             return None
         if self._charges.has_any_charge(request.dataset, request.costs):
             return None

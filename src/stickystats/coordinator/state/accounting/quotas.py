@@ -19,26 +19,10 @@ from stickystats.coordinator.state.model import (
     Request,
 )
 from stickystats.privacy.default_margin import get_automatic_quota
-from stickystats.protocol.roster import Roster
 
 
 def get_quota_limit(analyst: Analyst, dataset: str) -> QuotaLimit:
     return analyst.quota.get(dataset, DEFAULT_QUOTA if analyst.has_default_quota else None)
-
-
-def _find_returned_sites(rosters: list[Roster]) -> set[tuple[str, str]]:
-    """Return the dataset and name of each site that a roster lacks between two that list it."""
-    versions = defaultdict(list)
-    for roster in rosters:
-        for site in roster.site_names:
-            versions[roster.dataset, site].append(roster.version)
-    ranges = {key: range(min(items) + 1, max(items)) for key, items in versions.items()}
-    return {
-        (dataset, site)
-        for roster, members in ((item, set(item.site_names)) for item in rosters)
-        for (dataset, site), inner_versions in ranges.items()
-        if dataset == roster.dataset and roster.version in inner_versions and site not in members
-    }
 
 
 class Quotas:
@@ -105,8 +89,7 @@ class Quotas:
 
     def add_reservation(self, request: Request, amounts: SiteAmounts) -> None:
         request.quota.amount = amounts.get_maximum()
-        if self._state.rules_version:
-            request.quota.extra = dict(amounts.extra)
+        request.quota.extra = dict(amounts.extra)
         self._open_account(request.analyst, request.dataset).reserved += request.quota.amount
         self._index_reservation(request, 1)
 
@@ -130,7 +113,7 @@ class Quotas:
             account.common_charge += amounts.common
             account.roster_maximum += amounts.common
         else:
-            if not account.roster_id and self._state.keeps_legacy_charges:
+            if not account.roster_id:
                 account.legacy_charge = account.charged
             members = dict.fromkeys(self._archive.get_roster(roster_id).site_names)
             charges = self._read_charges(analyst, dataset, (*amounts.sites, *members))
@@ -154,32 +137,6 @@ class Quotas:
                     roster_id=dataset.roster_id,
                     roster_maximum=max((charges.get(site, 0) for site in members), default=0),
                 )
-
-    def restore_legacy_charges(self) -> None:
-        """Version 0.4.0 lost the sum of 0.3.0 at each site that was off the roster at the time.
-
-        Only analysts from before 0.4.0 had such a sum, and they have no default quota. It was at
-        most what the analyst is charged now, and at most what that site has charged. If the site
-        has returned since, nothing shows whether its amount includes the sum, so that is added.
-        """
-        returned_sites = _find_returned_sites(self._archive.list_used_rosters())
-        for name, analyst in self._state.analysts.items():
-            for dataset, account in analyst.accounts.items():
-                if analyst.has_default_quota or account.legacy_charge or not account.roster_id:
-                    continue
-                charges = self._archive.get_quota_charges(name, dataset)
-                members = self._archive.get_roster(account.roster_id).site_names
-                max_sum = account.charged
-                for site, site_account in self._state.datasets[dataset].accounts.items():
-                    if site in charges and (dataset, site) in returned_sites:
-                        known = charges[site] + account.common_charge * (site in members)
-                        bound = max(known, min(known + max_sum, site_account.charged))
-                        charges[site] += bound - known
-                        account.charged = max(account.charged, bound)
-                        if site in members:
-                            account.roster_maximum = max(account.roster_maximum, bound)
-                    charges.setdefault(site, min(max_sum, site_account.charged))
-                self._archive.put_quota_charges(name, dataset, charges)
 
     def _open_account(self, analyst: str, dataset: str) -> QuotaAccount:
         accounts = self._state.analysts[analyst].accounts

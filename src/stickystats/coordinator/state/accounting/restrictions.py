@@ -9,7 +9,7 @@ from collections import defaultdict
 from stickystats.coordinator.state.accounting.budgets import Sites
 from stickystats.coordinator.state.archive import Network
 from stickystats.coordinator.state.commands import IdsBySchema
-from stickystats.coordinator.state.model import CoordinatorState, Request
+from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.schemas import (
     find_schema_content,
@@ -20,11 +20,8 @@ from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.canonical.form_version import (
     ORIGINAL_FORM_VERSION,
     get_form_version,
-    has_event_restrictions,
 )
 from stickystats.query.identity import get_statistic_id
-
-EVENT_RESTRICTION_PROTOCOL_VERSION = 8
 
 Draws = dict[bytes, tuple[Sites, int]]  # By statistic id: the sites that draw it, and its cost.
 
@@ -55,20 +52,6 @@ def list_older_schemas(registry: Registry, network: Network) -> dict[bytes, byte
         for digest in group_sites_by_schema(registry, network)
         if digest != own_digest and (schema := find_schema_content(dataset, digest))
     }
-
-
-def list_digests_of_outdated_sites(
-    state: CoordinatorState, registry: Registry, network: Network
-) -> list[bytes]:
-    """Return the snapshots' schemas of the sites that lack the lineage's event restrictions."""
-    if not has_event_restrictions(registry.get_dataset(network.record.dataset).lineage):
-        return []
-    versions = state.protocol_versions
-    return [
-        digest
-        for digest, sites in group_sites_by_schema(registry, network).items()
-        if any(versions.get(site, 0) < EVENT_RESTRICTION_PROTOCOL_VERSION for site in sites)
-    ]
 
 
 def create_restrictions(ids_by_site: dict[str, tuple[bytes, ...]]) -> tuple[Restriction, ...]:

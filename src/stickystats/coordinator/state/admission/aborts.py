@@ -13,7 +13,6 @@ from stickystats.coordinator.state.archive import (
     Redirect,
 )
 from stickystats.coordinator.state.commands import (
-    Readmit,
     Refuse,
 )
 from stickystats.coordinator.state.model import (
@@ -60,9 +59,6 @@ class Aborts:
             self._readmit_request(request, request.active_requesters)
         elif request.withdrawal:
             self.end_request(request, request.withdrawal)
-        elif isinstance(entry, Readmit):
-            request.legacy.requires_charged_draws |= entry.requires_charged_draws
-            self._readmit_request(request, request.requesters)
         elif entry.is_personal:
             self._refuse_payer(request, entry.refusal)
         else:
@@ -76,7 +72,7 @@ class Aborts:
         if not request.is_decided:  # A client would otherwise resend it after a rollback.
             names = request.delivery.deferred_cancellations
             request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
-        refuse_request(self._state, self._archive, self._queue, request, refusal)
+        refuse_request(self._archive, self._queue, request, refusal)
 
     def _readmit_request(self, old: Request, requesters: list[Requester]) -> None:
         """Make a refunded request wait for a new attempt, as if `requesters` had sent it again."""

@@ -4,8 +4,8 @@ Sites have judged and logged the payer of an attempt. So if the payer cancels, t
 withdrawn, and the remaining requesters get a new one once every site has acknowledged the abort.
 
 While a gate is closed, lost entries can have decided the release. A cancellation is then refused,
-and a revocation's sweep of that dataset pauses. Up to `rules_version` 2, both were *deferred* until
-the decision. One that a repair has recovered is deferred until the epoch's sweep.
+and a revocation's sweep of that dataset pauses. One that a repair has recovered is *deferred* until
+the epoch's sweep.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -79,16 +79,14 @@ class Cancellations:
     def cancel_release(self, command: CancelRelease) -> None:
         """Raise `Refused` unless the analyst no longer has a pending request for the release."""
         analyst, release_id = command.analyst, command.release_id
-        if self._state.rules_version >= 3:
-            self.check_gate(release_id)
+        self.check_gate(release_id)
         request = self._state.requests.get(release_id) or self._archive.get_release(release_id)
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         is_administrator = self._state.analysts[analyst].is_administrator
         if isinstance(request, RefusedRelease):
-            if self._state.rules_version >= 3:
-                names = self._cancel_aborted_request(release_id, request, analyst, is_administrator)
-                self._record_cancellations(request.dataset, release_id, names, {})
+            names = self._cancel_aborted_request(release_id, request, analyst, is_administrator)
+            self._record_cancellations(request.dataset, release_id, names, {})
             return
         if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
             raise Refused("already_decided", DECIDED_DETAIL)
@@ -100,11 +98,10 @@ class Cancellations:
             analysts &= {analyst}
         if not self._cancel_requesters(request, analysts):
             raise Refused("unavailable", DEFERRED_DETAIL)
-        if self._state.rules_version >= 3:
-            self._release_keys(request, [analyst])  # Also after a personal refusal.
-            analysts.update(self._cancel_earlier_request(release_id, analyst, is_administrator))
-            call_ids = request.delivery.call_ids
-            self._record_cancellations(request.dataset, release_id, sorted(analysts), call_ids)
+        self._release_keys(request, [analyst])  # Also after a personal refusal.
+        analysts.update(self._cancel_earlier_request(release_id, analyst, is_administrator))
+        call_ids = request.delivery.call_ids
+        self._record_cancellations(request.dataset, release_id, sorted(analysts), call_ids)
 
     def recover_cancellation(self, cancellation: Cancellation, aborted_refusal: Refusal) -> None:
         """Repeat a lost cancellation. The release's other lost requesters get `aborted_refusal`."""
@@ -128,15 +125,13 @@ class Cancellations:
 
     def apply_recovered_cancellations(self, request: Request) -> None:
         """Call when every member has reported, and so the undecided `request` must be aborted."""
-        if self._state.rules_version >= 3 and (names := request.delivery.deferred_cancellations):
+        if names := request.delivery.deferred_cancellations:
             with self._queue.update_request(request):
                 request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
                 self._remove_requesters(request, names)
 
     def assign_key_group(self, request: Request, analyst: str) -> int:
         """Return the group for a key of `analyst`, which that analyst's cancellation releases."""
-        if self._state.rules_version < 3:
-            return self._assign_shared_key_group(request)
         if analyst not in request.delivery.key_groups_by_analyst:
             key_group = request.delivery.key_groups_by_analyst[analyst] = (
                 self._queue.allocate_sequence()
@@ -145,9 +140,6 @@ class Cancellations:
         return request.delivery.key_groups_by_analyst[analyst]
 
     def start_revocation_sweep(self, analyst: str) -> None:
-        if self._state.rules_version < 3:
-            self._state.revocation_sweeps[analyst] = self._queue.create_sweep()
-            return
         for name in self._queue.list_analyst_datasets(analyst):
             self._state.datasets[name].revocation_sweeps[analyst] = self._queue.create_sweep()
 
@@ -162,7 +154,7 @@ class Cancellations:
                     continue
                 sweep.last_sequence = self._state.last_request_sequence  # A readmission renumbers.
                 for request in self._queue.advance_analyst_sweep(sweep, analyst):
-                    if dataset in (None, request.dataset):
+                    if request.dataset == dataset:
                         self._cancel_requesters(request, [analyst])
                 if sweep.is_finished:
                     del sweeps[analyst]
@@ -193,15 +185,13 @@ class Cancellations:
         if groups:
             archive.add_recoverable_key_groups(release_id, groups)
 
-    def _list_running_sweeps(self) -> list[tuple[str | None, dict[str, Sweep]]]:
-        """Return them by dataset. Those from before `rules_version` 3 have none."""
-        sweeps: list[tuple[str | None, dict[str, Sweep]]] = [
+    def _list_running_sweeps(self) -> list[tuple[str, dict[str, Sweep]]]:
+        """Return them by dataset."""
+        return [
             (name, dataset.revocation_sweeps)
             for name, dataset in self._state.datasets.items()
             if dataset.revocation_sweeps and not self._gate.awaits_sites(name)
         ]
-        legacy_sweeps = self._state.revocation_sweeps
-        return [(None, legacy_sweeps), *sweeps] if legacy_sweeps else sweeps
 
     def _record_cancellations(
         self,
@@ -249,16 +239,6 @@ class Cancellations:
                 self._archive.release_key_group(key_group)
         return [name for name in release.requesters if is_administrator or name == analyst]
 
-    def _assign_shared_key_group(self, request: Request) -> int:
-        """Version 0.7.0 had one group per request."""
-        delivery = request.delivery
-        if not delivery.key_groups:
-            is_released = request.requesters[0].is_cancelled
-            delivery.key_groups = [
-                self._queue.allocate_sequence() if is_released else request.sequence
-            ]
-        return delivery.key_groups[0]
-
     def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
         """Return False if the cancellation is deferred."""
         names = [item.analyst for item in request.active_requesters if item.analyst in analysts]
@@ -281,9 +261,7 @@ class Cancellations:
         request.delivery.deferred_cancellations = tuple(deferred_names)
 
     def _must_defer(self, request: Request) -> bool:
-        if self._state.rules_version >= 3:  # Only for votes that were logged as the gate closed.
-            return self._gate.awaits_sites(request.dataset)
-        return not (self._state.datasets[request.dataset].is_open and self._is_confirmed(request))
+        return self._gate.awaits_sites(request.dataset)
 
     def _remove_requesters(self, request: Request, analysts: Collection[str]) -> None:
         payer, *others = request.requesters

@@ -71,7 +71,7 @@ class Catalogue:
         number = self.add_entry(request, request.release_id, request.network_snapshot_id)
         self._archive.put_document(number, document)
         self._archive.put_release(request.release_id, Saved(number, part_keys))
-        index_release(self._state, self._archive, request, is_latest)
+        index_release(self._archive, request, is_latest)
 
     def add_entry(
         self, request: Request, release_id: bytes | None, network_snapshot_id: bytes
@@ -86,8 +86,7 @@ class Catalogue:
             request.restrictions,
         )
         self._archive.put_catalogue_entry(number, entry)
-        if self._state.rules_version >= 3:
-            self._archive.extend_catalogue_digest(number, release_id)
+        self._archive.extend_catalogue_digest(number, release_id)
         if release_id and request.form.source:
             self._archive.put_source(number, request.form.source)
         for site, time_ms in {"": request.votes.time_ms, **request.votes.site_times_ms}.items():
@@ -99,14 +98,7 @@ class Catalogue:
 
     def record_payers(self, decision: Decision) -> None:
         """Record whose quota has paid for the last catalogue entry, for a site's restore."""
-        if self._state.rules_version >= 3:
-            self._archive.put_payers(self._state.catalogue_size - 1, decision)
-
-    def record_own_context(self, request: Request) -> None:
-        """Rank a release from before a rollback with the recovered ones; see `prefers_own_form`."""
-        if not self._archive.list_inherited_contexts(request.release_id):
-            record = self._archive.get_network(request.network_snapshot_id).record
-            self._archive.add_inherited_contexts(request.release_id, [record.context])
+        self._archive.put_payers(self._state.catalogue_size - 1, decision)
 
     def charge_sites(self, request: Request, entry: Refuse) -> None:
         """Record the charges of `entry.charged_sites`, under a network snapshot of those alone."""
@@ -116,7 +108,7 @@ class Catalogue:
             request.votes.earlier_payers = ()
             self._ledger.charge(request, partial_id)
         else:
-            if not request.is_decided and self._state.rules_version >= 3:
+            if not request.is_decided:
                 self._ledger.payers.add_decision(request)  # It follows every decided attempt.
             self._ledger.charge_with_quota(request, partial_id)
         self.add_entry(request, None, partial_id)
@@ -132,18 +124,16 @@ class Catalogue:
                 if pending.attempt:
                     self._ledger.refund(pending)
                 self._queue.remove_request(pending)
-            if self._state.rules_version < 3:
-                self._mechanisms.record_admission(request)
-            elif pending is None:
+            if pending is None:
                 self._mechanisms.record_admission(request)
                 self._queue.allocate_sequence()  # It is the order of that admission.
-            is_late = self._state.rules_version >= 3 and has_later_release(self._archive, request)
+            is_late = has_later_release(self._archive, request)
             self.save_release(request, document, (), is_latest=not is_late)
         self.record_payers(decision)
         self._retry_waiting(request.dataset)
         return draws
 
-    def record_site_charges(self, entry: RecordSiteCharges, *, defers_quota: bool = True) -> None:
+    def record_site_charges(self, entry: RecordSiteCharges) -> None:
         """They cost quota only if `entry.origin` names an analyst."""
         site, snapshot = entry.site, entry.snapshot
         dataset = self._registry.get_dataset(entry.dataset)
@@ -156,9 +146,6 @@ class Catalogue:
         network_id = hash_fields("site", entry.dataset.encode(), site.encode(), snapshot.encode())
         record = NetworkRecord("", dataset.roster_id, 0, (site,), (snapshot,), ())
         self._archive.put_network(network_id, record)
-        if defers_quota and (entry.origin is None or not entry.origin.analyst):
-            request = Request(b"", entry.dataset, network_id, (), costs, [])
-            self._defer_quota(request)
         new_ids = tuple(
             statistic_id
             for statistic_id, cost in costs.items()
@@ -179,6 +166,3 @@ class Catalogue:
             self.add_entry(request, None, network_id)
             self.record_payers(Decision(origin.analyst))
             self._retry_waiting(entry.dataset)
-
-    def _defer_quota(self, request: Request) -> None:
-        """Only version 0.6.0 did; see `legacy.ledger`."""

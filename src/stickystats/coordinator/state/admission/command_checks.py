@@ -162,7 +162,7 @@ class CommandChecks:
         """Return whether an equal request can have kept other definitions through a drop."""
         schema_count = len(self._state.datasets[command.dataset].schemas)
         # Since rules 3, a drop can leave a later schema version than that of an open request.
-        version = 1 if self._state.rules_version >= 3 else command.schema_version
+        version = 1
         return command.has_margin or version < schema_count
 
     def _is_lookup_outdated(self, command: Admit, network_id: bytes) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit, BindIdempotencyKey
-from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.model import Refused
 from stickystats.coordinator.state.registry.returning_rosters import list_equivalent_networks
 from stickystats.query.identity import hash_fields
 from stickystats.query.statistics.pooled import read_mechanism
@@ -42,15 +42,13 @@ def create_conflict_error(key: str) -> Refused:
     return Refused("idempotency_conflict", f"Idempotency-Key {key!r} was used with another request")
 
 
-def release_retried_key(archive: Archive, command: Admit, request: Request | None) -> None:
-    """Release the bound key of a refused `command`. `request` stays open for other analysts."""
+def release_retried_key(archive: Archive, command: Admit) -> None:
+    """Release the bound key of a refused `command`."""
     if command.idempotency_key is None:
         return
     idempotency_id = get_idempotency_id(command.analyst, command.idempotency_key)
     if archive.get_idempotency(idempotency_id) is not None:
         archive.put_idempotency(idempotency_id, None)
-        if request is not None and idempotency_id in request.legacy.idempotency_keys:
-            request.legacy.idempotency_keys.remove(idempotency_id)
 
 
 def bind_idempotency_key(archive: Archive, command: BindIdempotencyKey) -> None:

@@ -17,8 +17,7 @@ SHARED_OPEN_REQUESTS, MAX_OPEN_REQUESTS = 6144, 8192
 SHARED_OPEN_BYTES, MAX_OPEN_BYTES = 64 * 2**20, 80 * 2**20
 # Beyond its share, each analyst can still be recorded as a requester of others' open requests.
 JOINED_BYTES_PER_ANALYST = 128 << 10
-LEGACY_MAX_OPEN_BYTES = 64 * 2**20  # Of definitions, under `rules_version` 0.
-SWEEP_STEP_REQUESTS = 32  # Per entry and sweep. A change needs a new `rules_version`.
+SWEEP_STEP_REQUESTS = 32  # Per entry and sweep. A change needs a new protocol version.
 
 
 class Observer(Protocol):
@@ -36,7 +35,7 @@ class OpenRequests:
         self._state = state
         self._archive = archive
         self._observer = observer
-        self._definition_bytes = self._total_bytes = 0
+        self._total_bytes = 0
         self._bytes_by_analyst: Counter[str] = Counter()
         self._joined_bytes: Counter[str] = Counter()  # By analyst. Part of `_bytes_by_analyst`.
         self._by_sequence: dict[int, Request] = {}
@@ -60,25 +59,21 @@ class OpenRequests:
 
     def check_capacity(self, analyst: str, size_bytes: int) -> None:
         """Raise `Refused` unless `analyst` may open another request."""
-        counts = self.holder_counts if self._state.rules_version >= 3 else self.payer_counts
-        count, open_count = counts[analyst], len(self._state.requests)
-        suffix = self.describe_cancelled_requests(analyst) if counts is self.holder_counts else ""
+        count, open_count = self.holder_counts[analyst], len(self._state.requests)
+        suffix = self.describe_cancelled_requests(analyst)
         is_administrator = self._state.analysts[analyst].is_administrator
         if count >= MAX_OPEN_REQUESTS_PER_ANALYST and not is_administrator:
             detail = f"an analyst may have {MAX_OPEN_REQUESTS_PER_ANALYST} pending releases"
             raise Refused("rate_limited", detail + suffix)
-        if self._state.rules_version:
-            share = max(1, (MAX_OPEN_REQUESTS - SHARED_OPEN_REQUESTS) // len(self._state.analysts))
-            is_full = open_count >= SHARED_OPEN_REQUESTS and count >= share
-            is_full = is_full or not self.has_space(analyst, size_bytes)
-            if is_full and self._bytes_by_analyst[analyst] and not is_administrator:
-                raise Refused(
-                    "rate_limited",
-                    f"{open_count} releases are pending, and analyst {analyst!r} has reached its "
-                    f"share with {count}, of {self._bytes_by_analyst[analyst]:,} bytes{suffix}",
-                )
-        else:
-            is_full = self._definition_bytes >= LEGACY_MAX_OPEN_BYTES
+        share = max(1, (MAX_OPEN_REQUESTS - SHARED_OPEN_REQUESTS) // len(self._state.analysts))
+        is_full = open_count >= SHARED_OPEN_REQUESTS and count >= share
+        is_full = is_full or not self.has_space(analyst, size_bytes)
+        if is_full and self._bytes_by_analyst[analyst] and not is_administrator:
+            raise Refused(
+                "rate_limited",
+                f"{open_count} releases are pending, and analyst {analyst!r} has reached its "
+                f"share with {count}, of {self._bytes_by_analyst[analyst]:,} bytes{suffix}",
+            )
         if is_full or open_count >= MAX_OPEN_REQUESTS:
             raise Refused("unavailable", "the queue of pending releases is full")
 
@@ -93,7 +88,7 @@ class OpenRequests:
         if self.has_space(requester.analyst, requester.size_bytes):
             return True
         joined_bytes = self._joined_bytes[requester.analyst] + requester.size_bytes
-        return self._state.rules_version >= 3 and joined_bytes <= JOINED_BYTES_PER_ANALYST
+        return joined_bytes <= JOINED_BYTES_PER_ANALYST
 
     def has_space(self, analyst: str, size_bytes: int) -> bool:
         """An analyst gets at most three quarters of the shared bytes that the others leave."""
@@ -104,8 +99,7 @@ class OpenRequests:
         return own_bytes <= limit_bytes and total_bytes <= MAX_OPEN_BYTES
 
     def add_request(self, request: Request) -> None:
-        if self._state.rules_version:
-            self._number_request(request)
+        request.sequence = self.allocate_sequence()
         self._state.requests[request.release_id] = request
         self._index_request(request, 1)
 
@@ -127,11 +121,6 @@ class OpenRequests:
 
     def record_decision(self, request: Request) -> None:
         request.is_decided, self.decided[request.release_id] = True, request
-
-    def number_legacy_requests(self) -> None:
-        for request in self._state.requests.values():
-            with self.update_request(request):
-                self._number_request(request)
 
     def allocate_sequence(self) -> int:
         self._state.last_request_sequence += 1
@@ -158,12 +147,8 @@ class OpenRequests:
         sweep.next_sequence = sequences[end] if end < len(sequences) else sweep.last_sequence + 1
         return [self._by_sequence[sequence] for sequence in sequences[start:end]]
 
-    def _number_request(self, request: Request) -> None:
-        request.sequence = self.allocate_sequence()
-
     def _index_request(self, request: Request, sign: int) -> None:
         release_id, network_id = request.release_id, request.network_snapshot_id
-        self._definition_bytes += sign * request.size_bytes
         self.waiting_count += sign * (not request.attempt)
         if requesters := request.active_requesters:
             add_count(self.payer_counts, requesters[0].analyst, sign)
@@ -172,7 +157,7 @@ class OpenRequests:
         for requester in request.requesters[1:]:
             add_count(self._joined_bytes, requester.analyst, sign * requester.size_bytes)
         add_count(self.network_counts, network_id, sign)
-        network = self._archive.get_network(request.legacy.target_network_id or network_id)
+        network = self._archive.get_network(network_id)
         add_count(self.roster_counts, network.record.roster_id, sign)
         for analyst, size_bytes in request.list_sizes():
             self._total_bytes += sign * size_bytes
@@ -181,14 +166,13 @@ class OpenRequests:
             self.decided.pop(release_id, None)
         elif request.is_decided:
             self.decided[release_id] = request
-        if request.sequence:
-            self._index_sequence(request, sign)
+        self._index_sequence(request, sign)
 
     def _index_sequence(self, request: Request, sign: int) -> None:
         analysts = {requester.analyst for requester in request.active_requesters}
         lists = [self._analyst_sequences[analyst] for analyst in analysts]
         lists.append(self._sequences[request.dataset])
-        if not request.attempt and not request.legacy.target_network_id:
+        if not request.attempt:
             lists.append(self._waiting_sequences[request.dataset])
         if sign > 0:
             self._by_sequence[request.sequence] = request

@@ -15,7 +15,7 @@ from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
-from stickystats.privacy.amounts import format_amount, parse_amount
+from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Policy, Refusal
 from stickystats.protocol.policy import (
     check_draws,
@@ -28,12 +28,6 @@ from stickystats.protocol.policy import (
 class _Draw(NamedTuple):
     cost: str
     columns: Sequence[str]
-
-
-def _check_version_0_cost(policy: Policy, draw: _Draw) -> None:
-    """Under `rules_version` 0, comparing a cost of 1e30 or more with a cap raises ValueError."""
-    if set(draw.columns).isdisjoint(policy.forbidden_columns):
-        parse_amount(draw.cost)
 
 
 def _is_permissive(policy: Policy) -> bool:
@@ -61,8 +55,6 @@ class SitePolicies:
 
     def find_refusals(self, command: Admit, request: Request) -> dict[str, Refusal]:
         """Return, by site, why it would refuse. Only a site knows its spending in a period."""
-        if command.columns is None:
-            return {}
         unit = self._registry.get_dataset(request.dataset).unit
         network = self._archive.get_network(request.network_snapshot_id)
         groups = self._group_sites(request.dataset, network.record.sites)
@@ -76,12 +68,7 @@ class SitePolicies:
         }
         added_costs = None
         for policy, sites in groups.items():
-            refusal = check_requester(
-                policy, command.analyst, command.purpose, self._state.rules_version
-            )
-            checks_cap = not (refusal or policy.is_paused) and policy.statistic_cap is not None
-            if checks_cap and not self._state.rules_version:
-                _check_version_0_cost(policy, draws[0])
+            refusal = check_requester(policy, command.analyst, command.purpose)
             if refusal := refusal or check_draws(policy, unit, draws):
                 refusals |= dict.fromkeys(sites, refusal)
             elif check_period_cap(policy, unit, sum(request.costs.values()), None):

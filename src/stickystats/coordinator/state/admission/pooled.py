@@ -38,7 +38,7 @@ class PooledMechanisms:
         if mechanism := read_mechanism(request.definitions[0]):
             self._archive.add_pooled_threshold(request.network_snapshot_id, mechanism.max_colluding)
             thresholds = self._archive.list_pooled_thresholds(request.network_snapshot_id)
-            if len(thresholds) > 1 and self._state.rules_version:
+            if len(thresholds) > 1:
                 order = self._state.last_request_sequence + 1
                 self._archive.put_admission_order(request.release_id, order)
 

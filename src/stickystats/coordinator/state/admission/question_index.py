@@ -6,7 +6,7 @@ from stickystats.query.identity import hash_fields
 from stickystats.query.statistics.pooled import read_mechanism, remove_mechanism
 from stickystats.query.statistics.pricing import split_cost
 
-MAX_ANSWERS = 8  # Per question. A change needs a new `rules_version`.
+MAX_ANSWERS = 8  # Per question. A change needs a new protocol version.
 
 
 def get_question_key(network_id: bytes, definitions: tuple[bytes, ...]) -> bytes:

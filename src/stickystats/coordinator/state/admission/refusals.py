@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
 from stickystats.coordinator.state.admission.saved_release_lookup import add_earlier_release
 from stickystats.coordinator.state.archive import Archive, ClosedRelease, RefusedRelease
-from stickystats.coordinator.state.model import CoordinatorState, Refused, Request
+from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.protocol.policy import is_requester_refusal
 
@@ -30,20 +30,15 @@ class QuotaExceeded(Refused):
 
 
 def refuse_request(
-    state: CoordinatorState,
     archive: Archive,
     queue: OpenRequests,
     request: Request,
     refusal: Refusal,
 ) -> None:
     """`refusal` is for every reader who has none in `collect_personal_refusals`."""
-    if not request.is_legacy:
-        refusal = add_earlier_release(state, archive, request, refusal)
-    names: list[str] = []
-    if state.rules_version >= 3 and not request.is_legacy:
-        names += archive.list_refused_requesters(request.release_id)
-        names += _list_requester_names(request)
-    dataset = request.dataset if names else ""
+    refusal = add_earlier_release(archive, request, refusal)
+    names = [*archive.list_refused_requesters(request.release_id), *_list_requester_names(request)]
+    dataset = request.dataset
     personal_refusals = collect_personal_refusals(archive, request)
     release = RefusedRelease(refusal, personal_refusals, tuple(dict.fromkeys(names)), dataset)
     if request.delivery.has_lost_commit and not request.is_decided:
@@ -53,13 +48,14 @@ def refuse_request(
     if refusal.code == "unavailable":
         for key_group in request.delivery.key_groups:
             archive.abort_key_group(key_group)
-        if state.rules_version >= 3 and request.delivery.key_groups:  # For a later cancellation.
+        if request.delivery.key_groups:  # For a later cancellation.
             analysts = {item: name for name, item in request.delivery.key_groups_by_analyst.items()}
             groups = archive.list_aborted_key_groups(request.release_id)
             groups += [(item, analysts.get(item, "")) for item in request.delivery.key_groups]
             archive.put_aborted_key_groups(request.release_id, groups)
     else:
-        _release_keys(state, archive, queue, request)
+        for key_group in request.delivery.key_groups:
+            archive.release_key_group(key_group)
     for key_group, name in archive.list_aborted_key_groups(request.release_id):
         if name and select_refusal(release, name, False).code != "unavailable":
             archive.release_key_group(key_group)
@@ -80,24 +76,6 @@ def collect_personal_refusals(archive: Archive, request: Request) -> dict[str, R
 
 def _list_requester_names(request: Request) -> list[str]:
     return [*request.delivery.personal_refusals, *(item.analyst for item in request.requesters)]
-
-
-def _release_keys(
-    state: CoordinatorState, archive: Archive, queue: OpenRequests, request: Request
-) -> None:
-    """If the entries that a rollback lost have published `request`, its recovery rebinds them."""
-    is_recoverable, key_groups = state.predates_rollback(request), list(request.delivery.key_groups)
-    if is_recoverable and request.legacy.idempotency_keys:
-        key_groups.append(queue.allocate_sequence())
-    for idempotency_id in request.legacy.idempotency_keys:
-        record = archive.get_idempotency(idempotency_id) if is_recoverable else None
-        archive.put_idempotency(
-            idempotency_id, record and replace(record, key_group=key_groups[-1])
-        )
-    for key_group in key_groups:
-        archive.release_key_group(key_group)
-    if is_recoverable and key_groups:
-        archive.add_recoverable_key_groups(request.release_id, key_groups)
 
 
 def redact_refusal(refusal: Refusal) -> Refusal:

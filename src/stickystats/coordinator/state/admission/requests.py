@@ -37,7 +37,7 @@ from stickystats.coordinator.state.numbering import allocate_attempt_number
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
 from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
-from stickystats.coordinator.state.request_parts import QuotaReservation, RequestForm
+from stickystats.coordinator.state.request_parts import RequestForm
 from stickystats.coordinator.state.transitions import Event, must_wait
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.identity import get_release_id, get_statistic_id
@@ -45,10 +45,6 @@ from stickystats.query.statistics.pooled import read_mechanism
 
 
 class Admission:
-    _supersession_class = Supersession
-    _ledger_class = Ledger
-    _catalogue_class = Catalogue
-
     def __init__(
         self, state: CoordinatorState, archive: Archive, registry: Registry, observer: Observer
     ) -> None:
@@ -58,15 +54,15 @@ class Admission:
         self._observer = observer
         self.queue = OpenRequests(state, archive, observer)
         self.gate = Gate(state, archive, registry)
-        self.ledger = self._ledger_class(state, archive)
+        self.ledger = Ledger(state, archive)
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
         self.checks = CommandChecks(state, archive, registry, self.mechanisms)
-        self.catalogue = self._catalogue_class(
+        self.catalogue = Catalogue(
             state, archive, registry, self.queue, self.ledger, self.mechanisms, self.retry_waiting
         )
         self.aborts = Aborts(state, archive, self.queue, self.ledger, self.catalogue, observer)
-        self.supersession = self._supersession_class(
+        self.supersession = Supersession(
             *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
             lambda request: self._reserve_request(request, self.ledger.get_demand(request)),
             self.aborts.withdraw_request,
@@ -102,7 +98,6 @@ class Admission:
             [Requester(command.analyst, command.purpose)],
             value_count=command.value_count,
             restrictions=assign_restrictions(self._registry, network, command.restricted_ids),
-            quota=QuotaReservation(is_per_site=command.columns is not None),
             form=RequestForm(source=command.source, has_margin=command.has_margin),
         )
 
@@ -113,8 +108,7 @@ class Admission:
         request = self.create_request(command, network_id)
         release_id, key_group = request.release_id, 0
         if not isinstance(self._archive.get_release(release_id), Saved):
-            if self._state.rules_version >= 3:
-                self.gate.check_dataset(command.dataset)
+            self.gate.check_dataset(command.dataset)
             request = self._join_or_open_request(request, command)
             if release_id not in self._state.requests:
                 return release_id  # It is refused, so it binds no key.
@@ -140,8 +134,6 @@ class Admission:
             # Otherwise the entry's origin names the only payer.
             if request.votes.earlier_payers or not request.votes.time_ms:
                 self.catalogue.record_payers(self.ledger.payers.create_decision(request))
-            if self._state.predates_rollback(request):
-                self.catalogue.record_own_context(request)
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
@@ -190,20 +182,17 @@ class Admission:
                 return existing
             self._open_request(request, command)
         except Refused as error:
-            error.refusal = add_earlier_release(self._state, self._archive, request, error.refusal)
+            error.refusal = add_earlier_release(self._archive, request, error.refusal)
             if error.refusal.code not in RETRYABLE_CODES:
-                self._release_key(command, existing)
+                release_retried_key(self._archive, command)
             raise
         return request
-
-    def _release_key(self, command: Admit, existing: Request | None) -> None:
-        release_retried_key(self._archive, command, existing)
 
     def _join_request(self, request: Request, equal: Request, command: Admit) -> None:
         """Let `equal` share the open `request`. Sites judge only the payer, so check the others."""
         analyst, [requester] = command.analyst, equal.requesters
-        requesters, has_rules_3 = request.active_requesters, self._state.rules_version >= 3
-        if not requesters and not (has_rules_3 and request.analyst == analyst):
+        requesters = request.active_requesters
+        if not requesters and request.analyst != analyst:
             self.queue.check_capacity(analyst, requester.size_bytes)
         purposes = [item.purpose for item in requesters if item.analyst == analyst]
         if analyst in request.delivery.deferred_cancellations:
@@ -214,16 +203,12 @@ class Admission:
         if purposes and not adds_purpose:
             equal.requesters = []
         elif len(request.requesters) >= MAX_REQUESTERS or not self.queue.can_join(requester):
-            if has_rules_3:  # Otherwise another requester's cancellation could end it.
-                raise Refused("rate_limited", f"the queue has no space to record {analyst!r}")
-            equal.requesters = []
-        self._merge_request(request, equal, command)
-        if equal.requesters and not request.attempt:
-            self.retry_request(request)
-
-    def _merge_request(self, request: Request, equal: Request, command: Admit) -> None:
+            # Without a record, another requester's cancellation could end it.
+            raise Refused("rate_limited", f"the queue has no space to record {analyst!r}")
         with self.queue.update_request(request):
             request.merge_requesters(equal)
+        if equal.requesters and not request.attempt:
+            self.retry_request(request)
 
     def retry_request(self, request: Request) -> None:
         is_closed = not self._state.datasets[request.dataset].is_open
@@ -235,7 +220,7 @@ class Admission:
                 self._try_reserve_request(request)
         except Refused as error:
             refusal = error.refusal
-            if isinstance(error, QuotaExceeded) and self._state.rules_version:
+            if isinstance(error, QuotaExceeded):
                 request.delivery.personal_refusals |= error.refusals
                 refusal = redact_refusal(refusal)
             self.aborts.end_request(request, refusal)
@@ -255,7 +240,7 @@ class Admission:
         self.policies.check_request(command, request)
         if has_older_pin := self.checks.has_older_pin(command, network_id):
             request.form.inherited_schema_version = command.schema_version
-        self._reserve_new_request(request)
+        self._try_reserve_request(request)
         if has_older_pin:
             site_count = self._archive.get_network(network_id).record.context[1]
             contexts = [(command.schema_version, site_count)]
@@ -263,9 +248,6 @@ class Admission:
                 self._archive.add_inherited_contexts(identifier, contexts)
         self.mechanisms.record_admission(request)
         self.queue.add_request(request)
-
-    def _reserve_new_request(self, request: Request) -> None:
-        self._try_reserve_request(request)
 
     def _try_reserve_request(self, request: Request) -> bool:
         """Start an attempt if the request fits; raise `Refused` if it never can.
@@ -291,7 +273,7 @@ class Admission:
             return False
         assert payer is not None
         others = [item for item in request.requesters if item != payer]
-        request.requesters = [payer, *others] if self._state.rules_version else [payer]
+        request.requesters = [payer, *others]
         self._reserve_request(request, demand)
         return True
 

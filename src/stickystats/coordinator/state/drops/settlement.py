@@ -35,16 +35,16 @@ def add_unsettled_attempt(
     costs = tuple(
         format_amount(request.costs[get_statistic_id(item)]) for item in request.definitions
     )
-    # A pooled or abandoned commit is exempt. So was, in version 0.6.0, one from before a rollback.
-    is_exempt = read_mechanism(request.definitions[0]) or state.predates_rollback(request)
-    if is_abandoned and state.rules_version >= 3:
+    # A pooled or abandoned commit is exempt.
+    is_exempt = read_mechanism(request.definitions[0]) is not None
+    if is_abandoned:
         is_exempt = True
         for number in (*request.supersedes, request.attempt):
             archive.put_abandoned_attempt(number)
         for site in state.sites.values():  # Those that were dropped from a predecessor.
             numbers = filter(site.unsettled_attempts.__contains__, request.supersedes)
             site.unsettled_payers |= dict.fromkeys(numbers, "")
-    payer = request.analyst if state.rules_version and not is_exempt else ""
+    payer = request.analyst if not is_exempt else ""
     record = UnsettledAttempt(
         request.network_snapshot_id,
         request.definitions,
@@ -53,7 +53,7 @@ def add_unsettled_attempt(
         payer,
         () if is_exempt else request.votes.earlier_payers,
     )
-    is_void = not request.is_decided and not state.may_have_sent_commit(request)
+    is_void = not request.is_decided
     for number in (*request.supersedes, request.attempt):
         archive.put_unsettled_attempt(number, record)
         # An earlier drop can have merged the request, and refunded its first payer's reservation.

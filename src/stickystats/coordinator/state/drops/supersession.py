@@ -25,7 +25,7 @@ from stickystats.coordinator.state.drops.settlement import (
 from stickystats.coordinator.state.model import CoordinatorState, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_release_pin
-from stickystats.coordinator.state.request_parts import QuotaReservation, RecordedVotes, RequestForm
+from stickystats.coordinator.state.request_parts import RecordedVotes, RequestForm
 from stickystats.protocol.messages import Refusal, Restriction, get_restricted_ids
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.statistics.pooled import read_mechanism
@@ -131,7 +131,7 @@ class Supersession:
                 network = self._archive.get_network(request.network_snapshot_id)
                 successor_id = successor_roster_ids.get(network.record.roster_id, roster_id)
                 snapshots = network.snapshots_by_site
-                version = network.record.schema_version if self._state.rules_version >= 3 else 1
+                version = network.record.schema_version
                 network_id = self._registry.create_network(name, successor_id, snapshots, version)
                 assert network_id is not None
                 self._supersede_request(request, network_id)
@@ -156,7 +156,6 @@ class Supersession:
             self._queue.remove_request(existing)
             predecessors.append(existing)
         for predecessor in predecessors:
-            request.legacy.idempotency_keys += predecessor.legacy.idempotency_keys
             request.merge_requesters(predecessor)
             if predecessor.attempt:
                 request.supersedes += [*predecessor.supersedes, predecessor.attempt]
@@ -173,7 +172,7 @@ class Supersession:
         """
         if existing.requesters[0].is_cancelled:
             return
-        if self._state.rules_version >= 3 and existing.is_decided:
+        if existing.is_decided:
             sites = self._archive.get_network(successor.network_snapshot_id).record.sites
             count_first_draws = self._ledger.payers.count_first_draws
             if count_first_draws(old, sites) > count_first_draws(existing, sites):
@@ -193,7 +192,6 @@ class Supersession:
             value_count=old.value_count,
             restrictions=self._keep_restrictions(old, network_id),
             is_decided=True,
-            quota=QuotaReservation(is_per_site=old.quota.is_per_site),
             form=RequestForm(source=old.form.source),
             votes=RecordedVotes(earlier_payers=old.votes.earlier_payers),
         )

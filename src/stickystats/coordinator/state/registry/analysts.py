@@ -72,7 +72,7 @@ class Analysts:
 
     def _check_session(self, session_hash: bytes, time_ms: int) -> str:
         if (session := self._state.analyst_sessions.get(session_hash)) is None:
-            suffix = ", or its session has ended" if self._state.rules_version >= 3 else ""
+            suffix = ", or its session has ended"
             raise Refused("unauthenticated", f"the bearer token is unknown or revoked{suffix}")
         if time_ms >= session.expires_ms:
             expiry = format_time(session.expires_ms)
@@ -90,14 +90,14 @@ class Analysts:
     def create_analyst(self, command: commands.CreateAnalyst) -> None:
         if not ANALYST_NAME_PATTERN.fullmatch(command.name):
             raise ValueError("an analyst's name has 1 to 100 characters, and no control character")
-        if command.name in (".", "..") and self._state.rules_version >= 3:
+        if command.name in (".", ".."):
             raise ValueError(f"{command.name!r} is not a valid name")  # No URL path can hold it.
         if (existing := self._state.analysts.get(command.name)) is not None:
             if existing.token_hash == command.token_hash:
                 return
             raise ValueError(f"analyst {command.name!r} already exists")
         equivalent_name = self.find_equivalent_name(command.name)
-        if equivalent_name is not None and self._state.rules_version >= 3:
+        if equivalent_name is not None:
             raise ValueError(
                 f"analyst {equivalent_name!r} already exists, and {command.name!r} is another "
                 "spelling of that name"
@@ -133,7 +133,7 @@ class Analysts:
     def clear_token(self, name: str) -> None:
         analyst = self._state.analysts[name]
         self._names_by_token.pop(analyst.token_hash or b"", None)
-        if analyst.is_administrator and self._state.rules_version >= 3:
+        if analyst.is_administrator:
             analyst.promotion_id = analyst.promotion_id or analyst.token_hash or b""
         analyst.token_hash = None
         self.close_sessions(name)
@@ -161,13 +161,12 @@ class Analysts:
 
     def _replace_quota(self, analyst: Analyst, quota: dict[str, QuotaLimit]) -> None:
         analyst.quota = quota
-        if self._state.rules_version:
-            analyst.quota_version += 1
+        analyst.quota_version += 1
 
     def _get_limited_analyst(self, name: str, quota: commands.Quota) -> Analyst:
         """The API checks the role too, but the analyst can be created after that check."""
         analyst, has_limit = self.get_analyst(name), set(quota.values()) - {None}
-        if analyst.is_administrator and has_limit and self._state.rules_version:
+        if analyst.is_administrator and has_limit:
             raise ValueError("an administrator has no quota")
         return analyst
 

@@ -109,7 +109,7 @@ class Registry:
             if dataset.proposed_roster_id is not None:
                 sites = tuple(self.get_unready_sites(dataset_name, dataset.proposed_roster_id))
                 detail += f"; {', '.join(sites)} must approve the roster and publish a snapshot"
-            elif self._state.rollback_id and self._state.rules_version >= 3:
+            elif self._state.rollback_id:
                 detail += "; `stickystats network repair` lists any that a rollback has lost"
         for site in sites:
             view = self.get_view(site, dataset_name)
@@ -206,19 +206,14 @@ class Registry:
         state, dataset = self._state, self.get_dataset(decode_schema(encoded).dataset)
         encoded = keep_code_spellings(dataset.schemas[-1], encoded)
         previous, schema = decode_schema(dataset.schemas[-1]), decode_schema(encoded)
-        if state.rules_version >= 3 and (ranked := rank_added_columns(previous, schema)) != schema:
+        if (ranked := rank_added_columns(previous, schema)) != schema:
             schema, encoded = ranked, encode_schema(ranked)
         if encoded == dataset.schemas[-1]:
             return
         schemas.check_schema_size(state, encoded)
         check_schema_extension(previous, schema)
-        if state.rules_version >= 3:
-            check_code_column_extension(previous.tables, schema.tables)
-            check_union_extension(previous, schema)
-            roster_ids = (dataset.roster_id, *dataset.list_proposed_roster_ids())
-            for roster in map(self._archive.get_roster, roster_ids):
-                schemas.check_rank_support(state, encoded, roster.site_names)
-        schemas.check_legacy_patterns(state, previous, schema)
+        check_code_column_extension(previous.tables, schema.tables)
+        check_union_extension(previous, schema)
         dataset.schemas.append(encoded)
 
     def record_position(self, site_name: str, position: Position) -> None:
@@ -261,12 +256,11 @@ class Registry:
         roster_id = proposed_ids[0] if is_activated else dataset.roster_id
         dataset.missing_sites = self._find_missing_sites(name, roster_id)
         if is_activated:
-            if self._state.rules_version >= 3:
-                index_rosters(self._archive, dataset.roster_id, *proposed_ids)
+            index_rosters(self._archive, dataset.roster_id, *proposed_ids)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             dataset.lost_roster_id = None
             self._state.offer_version += 1
-        if self._state.rules_version >= 3 and dataset.network_snapshot_id is not None:
+        if dataset.network_snapshot_id is not None:
             version = self._archive.get_network(dataset.network_snapshot_id).record.schema_version
             dataset.min_schema_version = max(dataset.min_schema_version, version)
         sites = self._archive.get_roster(dataset.roster_id).site_names
@@ -291,7 +285,7 @@ class Registry:
     def _find_missing_sites(self, dataset_name: str, roster_id: bytes) -> tuple[str, ...]:
         roster = self._archive.get_roster(roster_id)
         omitted_sites = self._get_membership(dataset_name).difference(roster.site_names)
-        lost_versions = self._list_lost_versions(roster) if self._state.rules_version >= 3 else ()
+        lost_versions = self._list_lost_versions(roster)
         if not omitted_sites and not lost_versions:
             return ()
         views = filter(None, (self.get_view(site, dataset_name) for site in roster.site_names))
@@ -326,7 +320,7 @@ class Registry:
     def _has_unreported_member(self, roster_id: bytes) -> bool:
         """Its report can show that an attempt is decided, which a drop must then not refuse."""
         state = self._state
-        return state.rules_version >= 2 and any(
+        return any(
             state.is_site_unchecked(site) or not state.is_site_recovered(site)
             for site in self._archive.get_roster(roster_id).site_names
         )
@@ -379,8 +373,7 @@ class Registry:
                 schema_version, len(dataset.schemas) if version is None else version
             )
         network_id = get_network_snapshot_id(roster_id, dataset.lineage, names)
-        if self._state.rules_version >= 3:
-            self._archive.add_roster_size(self._archive.get_roster(roster_id))
+        self._archive.add_roster_size(self._archive.get_roster(roster_id))
         self._archive.put_network(
             network_id,
             NetworkRecord(
@@ -438,7 +431,7 @@ class Registry:
             if site.authority and (view := site.datasets.get(name))
             if self.is_lineage_unused(view.lineage)
         )
-        if not counts or self._state.rules_version < 1:
+        if not counts:
             return None
         [((lineage, site_unit), _)] = counts.most_common(1)
         if site_unit not in (None, unit):
@@ -488,8 +481,6 @@ class Registry:
         """Proposing the active roster's sites withdraws a proposal, unless one has new keys."""
         dataset = self.get_dataset(command.dataset)
         active = self._archive.get_roster(dataset.roster_id)
-        added_sites = (self._state.sites.keys() & command.sites).difference(active.site_names)
-        schemas.check_rank_support(self._state, dataset.schemas[-1], sorted(added_sites))
         has_same_keys = all(self._state.sites[item.name].member == item for item in active.members)
         dataset.proposed_roster_id = (
             None
@@ -518,7 +509,7 @@ class Registry:
         members = {self._state.sites[it].member for it in command.sites if it in self._state.sites}
         equal_versions = [
             roster.version
-            for roster in (pins[0] if pins and self._state.rules_version >= 3 else ())
+            for roster in (pins[0] if pins else ())
             if roster.version > active.version
             and set(roster.members) == members
             and all(roster in rosters for rosters in pins)
@@ -549,14 +540,8 @@ class Registry:
 
     def list_open_roster_ids(self, name: str) -> list[bytes]:
         """Return the rosters that the dataset's open requests use, or that a sweep gives them."""
-        if self._state.rules_version:
-            ids = {*self.open_roster_ids, *self._state.datasets[name].successor_roster_ids.values()}
-            return sorted(item for item in ids if self._archive.get_roster(item).dataset == name)
-        return [
-            self._archive.get_network(request.network_snapshot_id).record.roster_id
-            for request in self._state.requests.values()
-            if request.dataset == name
-        ]
+        ids = {*self.open_roster_ids, *self._state.datasets[name].successor_roster_ids.values()}
+        return sorted(item for item in ids if self._archive.get_roster(item).dataset == name)
 
     def _check_sites_are_joined(self, sites: Sequence[str]) -> None:
         if unknown := [site for site in sites if site not in self._state.sites]:

@@ -10,7 +10,6 @@ from stickystats.coordinator.state.registry.default_margin import get_default_ma
 from stickystats.coordinator.state.registry.schemas import find_snapshot_version, has_latest_schema
 from stickystats.privacy.amounts import format_amount
 from stickystats.privacy.default_margin import DefaultMargin
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.roster import get_key_fingerprint
 from stickystats.query.schema.code_declarations import get_request_schema
 
@@ -53,7 +52,7 @@ class DatasetOverview(msgspec.Struct, forbid_unknown_fields=True):
     proposed_roster: str | None
     sites: list[MemberOverview]
     holding_releases: list[HoldingRelease]
-    default_margin: Since8[DefaultMargin | None] = None
+    default_margin: DefaultMargin | None = None
 
 
 class NetworkOverview(msgspec.Struct, forbid_unknown_fields=True):

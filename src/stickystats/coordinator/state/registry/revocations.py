@@ -49,7 +49,7 @@ def track_revocations(state: CoordinatorState, command: commands.Command) -> Ite
     revoked_ids += [
         it for name, it in role_ids.items() if not state.analysts[name].is_administrator
     ]
-    if revoked_ids and state.rules_version >= 1:
+    if revoked_ids:
         state.revocation_ids += revoked_ids
         del state.revocation_ids[:-MAX_REVOCATION_IDS]
         state.offer_version += 1
@@ -71,8 +71,7 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
     for name, invitation in list(state.invitations.items()):
         if not invitation.is_used and _get_site_id(state, name, b"invitation") in lost_ids:
             del state.invitations[name]
-            if state.rules_version >= 3:  # Using an invitation revokes it too.
-                await_invited_site(state, name)
+            await_invited_site(state, name)
     for name, site in state.sites.items():
         certificates = _split_certificates(site.authority)
         retained = [pem for pem in certificates if _get_site_id(state, name, pem) not in lost_ids]
@@ -81,14 +80,6 @@ def repeat_revocations(state: CoordinatorState, analysts: Analysts, ids: Iterabl
         elif retained != certificates:
             site.authority = b"".join(b"%b\n%b\n" % (pem, _PEM_END) for pem in retained)
             site.is_authority_lost = not retained
-
-
-def assign_role_secrets(state: CoordinatorState) -> None:
-    """Give a role id to each administrator whose token was revoked before `rules_version` 3."""
-    token_hashes = [item.token_hash for item in state.analysts.values() if item.token_hash]
-    for name, analyst in state.analysts.items():
-        if analyst.is_administrator and analyst.token_hash is None:
-            analyst.promotion_id = hash_fields("role", name.encode(), *token_hashes)
 
 
 def _list_ids(
@@ -126,7 +117,7 @@ def _list_role_ids(state: CoordinatorState) -> dict[str, bytes]:
     return {
         name: hash_fields("revoked role", secret)[:REVOCATION_ID_BYTES]
         for name, analyst in state.analysts.items()
-        if analyst.is_administrator and state.rules_version >= 3
+        if analyst.is_administrator
         if (secret := analyst.promotion_id or analyst.token_hash)
     }
 

@@ -14,7 +14,7 @@ from hashlib import sha256
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.model import CoordinatorState, Dataset, describe_sites
+from stickystats.coordinator.state.model import CoordinatorState, Dataset
 from stickystats.coordinator.state.registry.sites import is_removed
 from stickystats.protocol.messages import DatasetView
 from stickystats.protocol.schema_transfer import (
@@ -24,16 +24,12 @@ from stickystats.protocol.schema_transfer import (
     get_schema_digest,
 )
 from stickystats.query.schema.model import (
-    InvalidSchema,
     Schema,
     decode_cached_schema,
     decode_schema,
     encode_schema,
-    has_sort_ranks,
     is_schema_subset,
 )
-
-SORT_RANK_PROTOCOL_VERSION = 8
 
 
 def get_schema_versions(dataset: Dataset) -> dict[bytes, int]:
@@ -146,8 +142,6 @@ def has_latest_schema(dataset: Dataset, view: DatasetView) -> bool:
 
 
 def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
-    if state.rules_version < 1:
-        return
     if len(schema) > MAX_SCHEMA_BYTES:
         raise ValueError(f"the schema has {len(schema):,} bytes; the limit is {MAX_SCHEMA_BYTES:,}")
     total_bytes = len(schema) + sum(
@@ -160,25 +154,6 @@ def check_schema_size(state: CoordinatorState, schema: bytes) -> None:
             f"the schema versions of all datasets would have {total_bytes:,} bytes; "
             f"the limit is {MAX_TOTAL_SCHEMA_BYTES:,}"
         )
-
-
-def check_rank_support(state: CoordinatorState, schema: bytes, sites: Sequence[str]) -> None:
-    versions = state.protocol_versions
-    old_sites = [site for site in sites if versions.get(site, 0) < SORT_RANK_PROTOCOL_VERSION]
-    if old_sites and has_sort_ranks(schema):
-        raise ValueError(
-            f"{describe_sites(old_sites)} must upgrade to version 0.8.0 and connect, before it can "
-            "approve an added event column whose name sorts before an existing one"
-        )
-
-
-def check_legacy_patterns(state: CoordinatorState, old: Schema, new: Schema) -> None:
-    """Versions up to 0.3.0, whose logs have no incarnation, refused every change of a pattern."""
-    if state.incarnation_term or state.rules_version:
-        return
-    for column in old.columns:
-        if column.pattern != new.get_column(column.name).pattern:
-            raise InvalidSchema(f"column {column.name!r}: pattern cannot change")
 
 
 def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_append: bool) -> None:
@@ -210,7 +185,7 @@ def recover_schema(state: CoordinatorState, name: str, encoded: bytes, may_appen
         dataset.withdrawn_schema_versions += [n for n in live_versions if n > approved_version]
     vocabulary = decode_version(live_versions[-1]).vocabulary
     dataset.schemas.append(encoded)
-    if state.rules_version >= 3 and dataset.is_open and vocabulary not in (None, schema.vocabulary):
+    if dataset.is_open and vocabulary not in (None, schema.vocabulary):
         # The operator can have pinned it since the repair, so it must stay the latest.
         dataset.schemas.append(encode_schema(replace(schema, vocabulary=vocabulary)))
 

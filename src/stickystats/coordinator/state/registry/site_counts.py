@@ -8,7 +8,7 @@ from stickystats.coordinator.state.archive import Archive, NetworkRecord
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.model import Dataset
 
-MAX_MIXED_COUNTS = 16  # Combinations per body and dataset. A change needs a new `rules_version`.
+MAX_MIXED_COUNTS = 16  # Combinations per body and dataset. A change needs a new protocol version.
 
 
 def record_mixed_counts(archive: Archive, command: Admit) -> None:

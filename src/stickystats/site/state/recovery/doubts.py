@@ -150,23 +150,21 @@ class Doubts:
             self._add_doubt(number, attempt)
 
     def record_cold_start(self) -> None:
-        if self._state.rules_version >= 3:
-            self._state.cold_start_sequence = self._state.sequence
+        self._state.cold_start_sequence = self._state.sequence
 
     def start_epoch(self, open_attempts: tuple[int, ...] | None) -> None:
         """Settle what no call will end, since the coordinator now has only `open_attempts`.
 
         A floor would do the same, but its charges could follow the site's repair.
         """
-        has_rules_3 = self._state.rules_version >= 3
-        if has_rules_3 and self._state.missing_position is not None:
+        if self._state.missing_position is not None:
             self._state.epoch_attempts = open_attempts
         for name, dataset in self._state.datasets.items():
             for number in list(dataset.in_doubt_releases):  # It may have published them.
                 self.restore_closed_release(dataset, number)
             if open_attempts is not None:
                 closed_numbers = dataset.in_doubt_draws.keys() - open_attempts
-                for number in sorted(closed_numbers) if has_rules_3 else ():
+                for number in sorted(closed_numbers):
                     self.resolve_doubt(name, number, "closed_without_call")
                 for number in sorted(dataset.attempts.keys() - open_attempts):
                     self._ledger.abort_attempt(name, number, "closed by the coordinator")
@@ -243,7 +241,7 @@ class Doubts:
         if attempt.origin is not None and attempt.origin.attempt == number:
             dataset.in_doubt_releases[number] = encode(attempt)
         vote = dataset.attempts.get(number)
-        if self._state.rules_version and vote and vote.refusal and vote.refusal != ABORTED_REFUSAL:
+        if vote and vote.refusal and vote.refusal != ABORTED_REFUSAL:
             # A delayed prepare can reach the site before it notices the rollback.
             dataset.in_doubt_refusals[number] = vote.refusal
             del dataset.attempts[number]

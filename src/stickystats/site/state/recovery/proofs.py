@@ -6,7 +6,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES, DatasetView, SnapshotView, encode
 from stickystats.query.identity import hash_fields
 from stickystats.site.state.model import Dataset
@@ -61,7 +60,7 @@ class Proofs:
         return hmac.compare_digest(view.settings_signature, self._sign_settings(view))
 
     def _sign_settings(self, view: DatasetView) -> bytes:
-        change_ids, policy = sorted(view.change_ids.items()), omit_added_fields(view.policy)
+        change_ids, policy = sorted(view.change_ids.items()), view.policy
         message = encode((view.lineage, view.total, view.lost_spending, policy, change_ids))
         return hmac.digest(self._settings_key, message, "sha256")
 

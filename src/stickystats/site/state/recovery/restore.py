@@ -17,7 +17,7 @@ from stickystats.site.state.recovery.doubts import REPEATED_RELEASE_MARKER, REST
 from stickystats.site.state.recovery.proofs import Proofs
 from stickystats.site.state.recovery.settings import merge_settings
 from stickystats.site.state.rosters import find_roster
-from stickystats.site.state.steward.policy_update import describe_policy, restore_policy
+from stickystats.site.state.steward.policy_update import describe_policy
 
 
 class MergedSnapshots(NamedTuple):
@@ -85,7 +85,7 @@ class Restoration:
         state = self._state
         state.is_restore_unchecked, state.restore_term = True, max(state.restore_term, entry.term)
         # A quorum override has no `RecordColdStart`, and needs a final answer too.
-        state.is_cold_start_unchecked |= state.rules_version >= 3
+        state.is_cold_start_unchecked |= True
         self._ledger.doubts.record_cold_start()
         for dataset in state.datasets.values():
             _expect_repairs(dataset)
@@ -112,9 +112,7 @@ class Restoration:
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
                 detail = "the coordinator was rolled back too"
-                self._audit.append(
-                    AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail, entry.rollback_attempt)
-                )
+                self._audit.append(AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail))
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 # The same applies to the standing approval. A new one counts from the same roster.
@@ -145,15 +143,6 @@ class Restoration:
                 dataset.snapshots[name] = Snapshot(None, 1, b"", bytes(32), is_retired=True)
                 detail += f", retired {name}"
         self._audit.append_steward_event("account", command.dataset, detail)
-
-    def raise_exceeded_totals(self) -> None:
-        """A restore by version 0.5.0 or earlier can have left `charged` above `total`."""
-        for name, dataset in self._state.datasets.items():
-            if (excess := dataset.charged + dataset.reserved - dataset.total) > 0:
-                dataset.total += excess
-                dataset.total_excess += excess  # A refund lowers `total` again.
-                detail = f"{dataset.unit}={format_amount(dataset.total)}"
-                self._audit.append_steward_event("set_budget", name, detail)
 
     def restore_releases(self, releases: tuple[commands.RestoreCharges, ...]) -> None:
         for release in releases:
@@ -214,7 +203,7 @@ class Restoration:
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)
         # The history can be from old coordinator disks whose epoch this site has yet to log.
-        state.is_resume_unchecked = state.rules_version >= 2 and not any(
+        state.is_resume_unchecked = not any(
             dataset.has_unaccounted_time for dataset in state.datasets.values()
         )
         state.missing_position = state.epoch_attempts = None
@@ -242,21 +231,10 @@ class Restoration:
                 raise ValueError(f"the coordinator's dataset {name!r} has another lineage")
 
     def _merge_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
-        if self._state.rules_version < 2:
-            return self._replay_views(views)
         for name, lost_views in group_views(views).items():
             self._restore_settings(name, lost_views)
             for view in lost_views:
                 self._restore_snapshots(name, view)
-
-    def _replay_views(self, views: Iterable[tuple[str, DatasetView]]) -> None:
-        """Apply a `Resume` that version 0.6.0 or an earlier one logged, with its first result."""
-        for name, view in sort_views(views):
-            if self._state.rules_version:
-                self._restore_settings(name, [view])
-                self._restore_snapshots(name, view)
-            else:
-                _replay_legacy_view(self._state.datasets[name], view)
 
     def _check_charges(self, command: commands.RestoreCharges) -> None:
         for _, cost in command.list_draw_costs(self._state.get_dataset(command.dataset).lineage):
@@ -279,8 +257,7 @@ class Restoration:
             spent = dataset.charged + dataset.reserved
             excess = max(0, min(parse_amount(view.total), spent) - dataset.total)
             dataset.total += excess
-            if self._state.rules_version >= 3:
-                dataset.total_excess += excess  # A refund lowers `total` again.
+            dataset.total_excess += excess  # A refund lowers `total` again.
         dataset.lost_spending = parse_amount(merged.lost_spending)
         dataset.change_ids, policy = merged.change_ids, merged.policy
         if dataset.total != previous_total:
@@ -344,18 +321,3 @@ def _get_schema_digest(view: DatasetView, snapshot: SnapshotView) -> bytes:
 def _expect_repairs(dataset: Dataset) -> None:
     for name, snapshot in dataset.snapshots.items():
         snapshot.is_repair_expected = name != dataset.current_snapshot
-
-
-def _replay_legacy_view(dataset: Dataset, view: DatasetView) -> None:
-    """Apply a `Resume` that version 0.5.0 or an earlier one logged, with its first result."""
-    dataset.lower_total(parse_amount(view.total))
-    dataset.total_excess = 0
-    dataset.policy = restore_policy(dataset.policy, view.policy)
-    for name, remote in view.snapshots.items():
-        local = dataset.snapshots.setdefault(
-            name, Snapshot(remote.as_of, remote.schema_version, b"", remote.binding)
-        )
-        local.is_retired |= remote.is_retired or local.binding != remote.binding
-        local.as_of = remote.as_of
-    if view.current_snapshot in view.snapshots.keys() - {dataset.current_snapshot}:
-        dataset.set_current_snapshot(view.current_snapshot)

@@ -36,10 +36,9 @@ def list_changed_settings(command: UpdatePolicy) -> list[str]:
 
 def record_changes(state: SiteState, dataset: Dataset, settings: Iterable[str]) -> None:
     """Call after the audit event of the change, whose chain hash makes its id unique."""
-    if state.rules_version >= 2:
-        change_id = max(0, state.time_ms).to_bytes(TIME_BYTES) + state.chain_hash[:HASH_BYTES]
-        for setting in settings:
-            dataset.change_ids[setting] = (*dataset.change_ids.get(setting, ()), change_id)
+    change_id = max(0, state.time_ms).to_bytes(TIME_BYTES) + state.chain_hash[:HASH_BYTES]
+    for setting in settings:
+        dataset.change_ids[setting] = (*dataset.change_ids.get(setting, ()), change_id)
 
 
 def merge_settings(local: DatasetView, lost_views: Iterable[DatasetView]) -> DatasetView:

@@ -261,9 +261,7 @@ class Administration:
         for schema in map(decode_schema, schemas[max(len(dataset.schemas) - 1, 0) :]):
             if previous is not None:
                 # A coordinator that was rolled back may have added the values in another order.
-                check_schema_extension(
-                    previous, schema, allows_reordering=self._state.rules_version > 0
-                )
+                check_schema_extension(previous, schema, allows_reordering=True)
             previous = schema
         dataset.schemas = schemas
         dataset.resolve_snapshot_schemas()
@@ -325,13 +323,12 @@ class Administration:
         snapshot.fingerprint, snapshot.is_repair_expected = command.fingerprint, False
         snapshot.missing_inputs = command.missing_inputs
         dataset.set_current_snapshot(command.snapshot)
-        if self._state.rules_version:
-            fields = (self._state.chain_hash, binding, str(self._state.time_ms).encode())
-            publication_id = hash_fields("publication", *fields)[:PUBLICATION_ID_BYTES]
-            dataset.publication_ids.append(publication_id)
-            dataset.published_ms = max(dataset.published_ms + 1, self._state.time_ms)
-            if command.retire_previous:
-                dataset.withdrawal_id = publication_id
+        fields = (self._state.chain_hash, binding, str(self._state.time_ms).encode())
+        publication_id = hash_fields("publication", *fields)[:PUBLICATION_ID_BYTES]
+        dataset.publication_ids.append(publication_id)
+        dataset.published_ms = max(dataset.published_ms + 1, self._state.time_ms)
+        if command.retire_previous:
+            dataset.withdrawal_id = publication_id
         dataset.sources, dataset.is_unwatched = command.sources, command.is_unwatched
         dataset.source_reports = {report.host: report for report in command.source_reports}
         detail = f"snapshot {command.snapshot}, binding {binding.hex()}"

@@ -10,7 +10,6 @@ from typing import Literal
 import msgspec
 
 from stickystats.privacy.amounts import Cost, Unit, format_amount
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import DatasetOffer
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import hash_fields
@@ -31,9 +30,7 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     previous_roster: Roster | None = None
     previous_schema_count: int = 0
     is_transitional: bool = False  # The roster only finishes the releases in progress at a change.
-    is_optional: Since8[bool] = (
-        False  # The site already serves the roster, under its standing approval.
-    )
+    is_optional: bool = False  # The site already serves the roster, under its standing approval.
 
     @property
     def digest(self) -> str:
