@@ -43,7 +43,7 @@ from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
 from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.commit.votes.requests import RequestValidator
 from stickystats.site.server.storage.stores import StoreDirectory
-from stickystats.site.state.commands import CommitAttempt, PrepareAttempt
+from stickystats.site.state.commands import AttemptBatch, CommitAttempt, PrepareAttempt
 from stickystats.site.state.machine import SiteMachine
 
 COHORTS_PER_JOB = 250
@@ -226,8 +226,8 @@ def _create_releases(cluster_directory: Path, *arguments: Any) -> list[_Release]
 def _apply_at_site(cluster_directory: Path, name: str, entries: list[PrepareAttempt]) -> None:
     group = _open_once(OfflineGroup, cluster_directory, name)
     for entry in entries:
-        group.apply_entry(entry)
-        group.apply_entry(CommitAttempt(entry.time_ms, DATASET, entry.attempt))
+        commit = CommitAttempt(entry.time_ms, DATASET, entry.attempt)
+        group.apply_entry(AttemptBatch(entry.time_ms, b"", (entry, commit)))
 
 
 def _finish_site(cluster_directory: Path, name: str) -> None:

@@ -7,23 +7,20 @@ version adds only after every reader supports it. docs/upgrades.md has the rules
 from collections.abc import Iterable
 from typing import NamedTuple
 
-PACKAGE_VERSION = "0.8.0"
+PACKAGE_VERSION = "0.9.0"
 
 
 class ProtocolVersion(NamedTuple):
     package_version: str  # The first that supports it.
-    rules_version: int  # Of both state machines; see `CoordinatorState` and `SiteState`.
     statistic_kinds: tuple[str, ...] = ()
 
 
 PROTOCOL_VERSIONS = {
-    7: ProtocolVersion("0.7.0", 2, ("count", "histogram", "mean", "variance")),
-    8: ProtocolVersion("0.8.0", 3),
+    9: ProtocolVersion("0.9.0", ("count", "histogram", "mean", "variance")),
 }
-BASE_PROTOCOL_VERSION = min(PROTOCOL_VERSIONS)  # Of a group that has logged no version.
+BASE_PROTOCOL_VERSION = 7  # Of a group that has logged no version.
 MAX_PROTOCOL_VERSION = max(PROTOCOL_VERSIONS)
-MIN_PROTOCOL_VERSION = 7  # A peer that supports only earlier versions cannot connect.
-RULES_VERSION = PROTOCOL_VERSIONS[MAX_PROTOCOL_VERSION].rules_version
+MIN_PROTOCOL_VERSION = 9  # A peer that supports only earlier versions cannot connect.
 
 _VERSIONS_BY_KIND = {
     kind: number
@@ -32,18 +29,6 @@ _VERSIONS_BY_KIND = {
 }
 
 
-def get_rules_version(protocol_version: int) -> int:
-    """Return the latest rules that every replica of a group with `protocol_version` can apply."""
-    return PROTOCOL_VERSIONS[min(protocol_version, MAX_PROTOCOL_VERSION)].rules_version
-
-
 def get_required_version(statistic_kinds: Iterable[str]) -> int:
     """Return the protocol version that the coordinator and every site of a release need."""
-    return max(map(_VERSIONS_BY_KIND.__getitem__, statistic_kinds), default=BASE_PROTOCOL_VERSION)
-
-
-def describe_required_upgrade(feature: str, groups: str = "this group") -> str:
-    return (
-        f"{feature} needs protocol version 8: upgrade every replica of {groups} to "
-        f"stickystats {PROTOCOL_VERSIONS[8].package_version} first"
-    )
+    return max(map(_VERSIONS_BY_KIND.__getitem__, statistic_kinds), default=MIN_PROTOCOL_VERSION)

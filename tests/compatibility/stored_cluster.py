@@ -12,7 +12,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from stickystats.cluster.provisioning.groups import create_witness_path
@@ -91,8 +91,8 @@ def request_document(network, statistics, **options):
 
 
 @contextmanager
-def start_stored_cluster(archive_path, directory):
-    """Yield the archive's running network, on free ports, and its expected answers."""
+def open_stored_cluster(archive_path, directory):
+    """Yield the archive's stopped network, on free ports, and its expected answers."""
     with tarfile.open(archive_path) as archive:
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)  # Python 3.11.4 and later.
         archive.extractall(directory)
@@ -108,11 +108,15 @@ def start_stored_cluster(archive_path, directory):
     # The archive outlives its certificates.
     for group in ("coordinator", *network.sites):
         run_command("certificates", "renew", network.directory / group)
-    try:
-        network.start_all()
+    with closing(network):
         yield network, json.loads((directory / "expected.json").read_text())
-    finally:
-        network.close()
+
+
+@contextmanager
+def start_stored_cluster(archive_path, directory):
+    with open_stored_cluster(archive_path, directory) as (network, expected):
+        network.start_all()
+        yield network, expected
 
 
 def has_checkpoints(network):

@@ -4,8 +4,11 @@ from pathlib import Path
 
 import msgspec
 
+from stickystats.migrations.entry import encode_migrate
+from stickystats.migrations.replay import LogMigration
 from stickystats.protocol.document import expand_document
 from stickystats.protocol.document_verification import verify_document
+from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.compatibility.open_attempts import SITE_COUNTS
 from tests.simulation.direct import COORDINATOR_PEER, ROSTER, HonestCoordinator
 
@@ -15,9 +18,13 @@ LOGS_PATH = Path(__file__).with_name("open-attempts-0.3.0.msgpack")
 def replay_log(group, commands):
     group.application.set_leadership(False)
     group.records.clear()
-    group.application.restore(None)
+    role = "coordinator" if isinstance(group, HonestCoordinator) else "site"
+    migration, group.protocol_version = LogMigration(group, group.application, role), 7
+    migration.restore(None)
     for command in commands:
-        group.application.apply(command)
+        migration.apply(command)
+    group.protocol_version = MAX_PROTOCOL_VERSION
+    migration.apply(encode_migrate(migration.frozen_rules.create_migrate_entry()))
     group.restart()
 
 

@@ -1,4 +1,4 @@
-"""Replicas of this version and of 0.7.0 decode each other's entries, messages and state."""
+"""The frozen rules decode the types of version 0.8.0, also those that active code shares."""
 
 import json
 from pathlib import Path
@@ -6,38 +6,47 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from stickystats.protocol import messages
-from stickystats.protocol.added_fields import has_added_content, reset_added_fields
-from tests.compatibility import layouts
+from stickystats.migrations.coordinator import commands as coordinator_commands
+from stickystats.migrations.coordinator.model import Account, Request
+from stickystats.migrations.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT
+from stickystats.migrations.protocol.state_format import decode_state
+from stickystats.migrations.site import commands as site_commands
+from tests.compatibility.layouts import describe_layouts
+from tests.simulation.replay import Replayer
 
-RELEASED_LAYOUTS = json.loads(Path(__file__).with_name("layouts-0.7.0.json").read_text())
-
-
-def test_released_types_have_only_marked_additions():
-    # A positional field's name is not encoded.
-    current = json.dumps(layouts.describe_layouts()).replace("missing_inputs:", "missing_tables:")
-    current_layouts = json.loads(current)
-    for name, layout in RELEASED_LAYOUTS.items():
-        assert current_layouts.get(name) == layout, name
+RELEASED_LAYOUTS = json.loads(Path(__file__).with_name("layouts-0.8.0.json").read_text())
 
 
-def test_new_tags_are_in_the_range_of_version_8():
-    names = [
-        layouts.get_struct_name(struct)
-        for struct in layouts.list_structs()
-        if isinstance(struct.__struct_config__.tag, int) and not layouts.is_added_struct(struct)
-    ]
-    assert set(names) <= RELEASED_LAYOUTS.keys()
+def test_frozen_and_shared_types_have_their_released_layouts():
+    """To change a shared type, first give `migrations` its own copy."""
+    layouts = describe_layouts("migrations.coordinator", "migrations.site")
+    assert {"Roster", "Member", "SiteState", "Admit"} <= {item.split()[0] for item in layouts}
+    assert set(layouts) - set(RELEASED_LAYOUTS) == set()
 
 
 @pytest.mark.parametrize(
-    ("changes", "field_count"),
-    [({}, 5), ({"reopened_attempts": (7,)}, 6), ({"payers": {"site-a": {7: {}}}}, 7)],
+    ("name", "commands"), [("coordinator", coordinator_commands), ("site-a", site_commands)]
 )
-def test_added_fields_are_encoded_only_if_set(changes, field_count):
-    call = messages.Abort("patients", (7,), **changes)
-    assert len(msgspec.msgpack.decode(messages.encode(call))) == field_count
-    assert messages.decode_body(messages.encode_body(call)) == call
-    assert has_added_content(call) == bool(changes)
-    assert reset_added_fields(call, 8) == call
-    assert reset_added_fields(call, 7) == messages.Abort("patients", (7,))
+def test_frozen_rules_decode_the_cold_start_that_precedes_a_migration(name, commands):
+    command = Replayer(name).application.create_cold_start_command()
+    assert isinstance(commands.decode_entry(command), commands.RecordColdStart)
+
+
+def test_legacy_state_loses_only_its_obsolete_fields():
+    amount = 10**40 + 1
+    encoded = msgspec.json.encode({"a": [None, {"charged": amount, "obsolete_field": 1}]})
+    state_type = dict[str, list[Account | None]]
+    state = decode_state(bytes([LAST_LEGACY_STATE_FORMAT]) + encoded, state_type)
+    assert state == {"a": [None, Account(charged=amount)]}
+
+
+def test_legacy_request_moves_its_fields_into_their_parts():
+    request = Request(b"", "patients", b"", (), {}, [], attempt=7)
+    request.quota.amount, request.votes.signatures, request.form.source = 5, {7: b"yes"}, b"{}"
+    request.delivery.key_groups, request.legacy.rollback_id = [3], b"id"
+    fields = msgspec.to_builtins(request)
+    for part_name in ("form", "quota", "votes", "delivery", "legacy"):
+        fields |= fields.pop(part_name)
+    assert {"reserved_quota", "extra_quota", "vote_signatures", "vote_time_ms"} <= fields.keys()
+    encoded = bytes([LAST_LEGACY_STATE_FORMAT]) + msgspec.json.encode(fields)
+    assert decode_state(encoded, Request) == request

@@ -1,9 +1,9 @@
-"""Logs that released versions wrote replay with equal results, wherever the checkpoint falls.
+"""Released logs replay and migrate with equal results, wherever the checkpoint falls.
 
 `python -m tests.faults.upgrade_replay OLD_CHECKOUT --first 106 --count 16 --output FILE` made each.
 That of 0.6.0 has `--count 37`, which covers every preset, and that of 0.7.0
 `--first 0 --count 50`. Its simulator cancels nothing, so version 0.7.0 applied the commands of
-`--first 0 --count 12 --preset cancellations` too.
+12 seeds of a later simulator's `cancellations` too. That of 0.8.0 has `--first 0 --count 60`.
 """
 
 import lzma
@@ -14,7 +14,7 @@ import pytest
 
 from tests.faults.upgrade_replay import compare_log
 
-VERSIONS = [*(f"0.{minor}.0" for minor in range(1, 8)), "0.7.0-cancellations"]
+VERSIONS = [*(f"0.{minor}.0" for minor in range(1, 9)), "0.7.0-cancellations"]
 
 
 @pytest.mark.parametrize("version", VERSIONS)

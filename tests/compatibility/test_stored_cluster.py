@@ -10,7 +10,7 @@ from tests.compatibility.stored_cluster import read_ledgers, request_document, r
 from tests.support.network import run_command
 
 
-@pytest.mark.parametrize("version", [f"0.{minor}.0" for minor in range(1, 8)])
+@pytest.mark.parametrize("version", [f"0.{minor}.0" for minor in range(1, 9)])
 def test_stored_cluster_gives_the_same_answers(version, tmp_path):
     archive_path = Path(__file__).with_name(f"{version}.tar.xz")
     with stored_cluster.start_stored_cluster(archive_path, tmp_path) as (network, expected):

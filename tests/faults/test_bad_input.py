@@ -21,7 +21,6 @@ import msgspec
 import pytest
 
 from benchmarks.usage import list_process_tree, read_cpu_seconds, read_memory_mb
-from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.runtime.config import load_group_config, parse_address
 from stickystats.runtime.net.connection import Hello, create_tls_context
 from stickystats.runtime.pool import get_core_count
@@ -365,7 +364,7 @@ def encode_frame(payload):
 
 def encode_hello(channel):
     hello = Hello(MAX_PROTOCOL_VERSION, channel, min_version=MIN_PROTOCOL_VERSION)
-    return encode_frame(msgspec.msgpack.encode(omit_added_fields(hello)))
+    return encode_frame(msgspec.msgpack.encode(hello))
 
 
 def generate_value(source, depth=3):

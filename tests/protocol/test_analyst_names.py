@@ -3,6 +3,7 @@ from hashlib import sha256
 
 import pytest
 
+from stickystats.migrations.protocol import policy as frozen_policy
 from stickystats.protocol.analyst_names import get_name_key
 from stickystats.protocol.messages import Policy
 from stickystats.protocol.policy import check_requester
@@ -25,8 +26,8 @@ SPELLINGS = [
 def test_block_covers_another_spelling_except_in_old_logs(name):
     for blocked, requester in ((name, "ada li"), ("ada li", name)):
         policy = Policy(blocked_analysts=(blocked,))
-        assert check_requester(policy, requester, "", 3).code == "site_policy"
-        assert check_requester(policy, requester, "", 2) is None
+        assert check_requester(policy, requester, "").code == "site_policy"
+        assert frozen_policy.check_requester(policy, requester, "", 2) is None
 
 
 def test_distinct_names_have_distinct_keys():
@@ -35,7 +36,7 @@ def test_distinct_names_have_distinct_keys():
 
 
 def test_keys_are_the_same_on_every_python_version():
-    """Otherwise replicas would diverge. The digest is that of `rules_version` 3."""
+    """Otherwise replicas would diverge. The digest is that of version 0.8.0."""
     keys = map(get_name_key.__wrapped__, (f"a{chr(item)}b" for item in range(sys.maxunicode + 1)))
     digest = sha256("\n".join(keys).encode(errors="surrogatepass")).hexdigest()
     assert digest[:16] == "d9d26ab26704dcf7"

@@ -6,9 +6,8 @@ from importlib import import_module
 import msgspec
 import pytest
 
-from stickystats.coordinator.state.model import Account, CoordinatorState, Request
+from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import messages
-from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT
 from stickystats.protocol.state_format import STATE_FORMAT, decode_state
 from stickystats.site.state.model import SiteState
 
@@ -73,23 +72,3 @@ def test_message_with_an_unknown_field_is_rejected():
 def test_state_with_an_unknown_field_is_rejected(state_type):
     with pytest.raises(msgspec.ValidationError, match="unknown field `later_field`"):
         decode_state(bytes([STATE_FORMAT]) + b'{"later_field": 1}', state_type)
-
-
-def test_legacy_state_loses_only_its_obsolete_fields():
-    amount = 10**40 + 1
-    encoded = msgspec.json.encode({"a": [None, {"charged": amount, "obsolete_field": 1}]})
-    state_type = dict[str, list[Account | None]]
-    state = decode_state(bytes([LAST_LEGACY_STATE_FORMAT]) + encoded, state_type)
-    assert state == {"a": [None, Account(charged=amount)]}
-
-
-def test_legacy_request_moves_its_fields_into_their_parts():
-    request = Request(b"", "patients", b"", (), {}, [], attempt=7)
-    request.quota.amount, request.votes.signatures, request.form.source = 5, {7: b"yes"}, b"{}"
-    request.delivery.key_groups, request.legacy.rollback_id = [3], b"id"
-    fields = msgspec.to_builtins(request)
-    for part_name in ("form", "quota", "votes", "delivery", "legacy"):
-        fields |= fields.pop(part_name)
-    assert {"reserved_quota", "extra_quota", "vote_signatures", "vote_time_ms"} <= fields.keys()
-    encoded = bytes([LAST_LEGACY_STATE_FORMAT]) + msgspec.json.encode(fields)
-    assert decode_state(encoded, Request) == request

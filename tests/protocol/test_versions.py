@@ -3,7 +3,6 @@ from typing import get_args
 
 from stickystats.query.statistics.model import Kind
 from stickystats.versions import (
-    BASE_PROTOCOL_VERSION,
     MAX_PROTOCOL_VERSION,
     MIN_PROTOCOL_VERSION,
     PACKAGE_VERSION,
@@ -21,4 +20,5 @@ def test_each_statistic_kind_belongs_to_one_version():
 
 
 def test_previous_protocol_version_is_supported():
-    assert max(BASE_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION - 1) >= MIN_PROTOCOL_VERSION
+    """Only the upgrade to version 9 is not rolling."""
+    assert max(9, MAX_PROTOCOL_VERSION - 1) >= MIN_PROTOCOL_VERSION

@@ -189,7 +189,7 @@ class LogObserver:
             model, dataset = self._world.models[roster.dataset], state.datasets[roster.dataset]
             if refusal.code == "roster_changed":
                 target = self._archive.get_roster(dataset.proposed_roster_id or dataset.roster_id)
-                model.check_drop_refusal(release_id, number, roster, target, state.rules_version)
+                model.check_drop_refusal(release_id, number, roster, target)
             if refusal.code == "cancelled":
                 has_cause = self._cancellation_targets & {release_id, self._payers[release_id]}
                 require(has_cause, f"P7: attempt {number} was cancelled by nobody")

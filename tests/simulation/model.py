@@ -285,7 +285,7 @@ class Model:
         if not predecessors:  # Its lost decision can have followed a charge that is now lost too.
             self._record_payer(self.attempts[number], self.attempts[number].snapshots)
 
-    def check_drop_refusal(self, release_id, number, roster, next_roster, rules_version):
+    def check_drop_refusal(self, release_id, number, roster, next_roster):
         has_drop = set(roster.site_names) - set(next_roster.site_names)
         has_drop |= self._get_dropped_sites(roster)
         require(has_drop, f"P4: attempt {number} got roster_changed without a drop")
@@ -298,12 +298,10 @@ class Model:
                 has_successor = not attempt.mechanism and has_drop != set(roster.site_names)
                 require(not has_successor, f"P2: the per-site attempt {number} was abandoned")
                 attempt.abandoned_ms = min(attempt.abandoned_ms, self._scheduler.now_ms)
-                # Version 0.7.0 exempted only a pooled attempt.
-                if attempt.mechanism or rules_version >= 3:
-                    for item in self._list_chain(attempt):
-                        item.may_cost_no_quota = True
-                    # A repair can have charged its commits before.
-                    attempt.is_quota_exempt = not self.rollback_count
+                for item in self._list_chain(attempt):
+                    item.may_cost_no_quota = True
+                # A repair can have charged its commits before.
+                attempt.is_quota_exempt = not self.rollback_count
         self.withdrawn_numbers.add(number)
 
     def check_retryable_refusal(self, release_id, number):

@@ -14,7 +14,6 @@ from stickystats.consensus.raft import Raft
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
-from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery import cold_start, epoch
@@ -196,12 +195,6 @@ PLANTED_BUGS = {
     ),
     "dropped_site_not_settled": PlantedBug(
         "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments, **options: None
-    ),
-    "undecided_attempt_charged": PlantedBug(
-        "dropped_doubts", "P4", CoordinatorState, "may_have_sent_commit", lambda *arguments: True
-    ),
-    "attempt_in_doubt_charged": PlantedBug(
-        "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
     ),
     "lost_attempt_stays_reserved": PlantedBug(
         "coordinator_twice_pooled_drops",

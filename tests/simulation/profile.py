@@ -406,11 +406,6 @@ PRESETS["repairs_with_drops"] = (
         "roster_changes": ("drop", "return"),
     }
 )
-# The runner treats every attempt of these presets as one that was open at an upgrade.
-UNRECORDED_COMMIT_PRESETS = {
-    f"unrecorded_{name}": PRESETS[name] for name in ("doubts", "dropped_doubts")
-}
-PRESETS |= UNRECORDED_COMMIT_PRESETS
 
 
 # Swarm seeds rarely combine two rollbacks, or one with a drop, so those presets have most weight.

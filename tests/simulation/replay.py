@@ -4,8 +4,11 @@ from contextlib import suppress
 
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.state.model import Refused
+from stickystats.migrations.entry import encode_migrate
+from stickystats.migrations.replay import LogMigration
 from stickystats.protocol.messages import COORDINATOR_GROUP
 from stickystats.site.commit.participant import Participant
+from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.simulation.direct import DirectGroup
 from tests.simulation.fixtures import (
     ADMINISTRATOR,
@@ -17,17 +20,25 @@ from tests.simulation.scheduler import require
 
 
 class Replayer:
-    """A follower of group `name` that serves no read."""
+    """A follower of group `name` that serves no read.
 
-    def __init__(self, name):
+    With an earlier `protocol_version`, it applies the frozen rules until `migrate`.
+    """
+
+    protocol_version = MAX_PROTOCOL_VERSION
+
+    def __init__(self, name, protocol_version=None):
         def create_application(group):
             if name == COORDINATOR_GROUP:
                 return Coordinator(group, b"", (), None, int)
             return Participant(group, name, get_site_keys(name), (), None, int)
 
-        group = DirectGroup(create_application)
+        group = self.group = DirectGroup(create_application)
+        group.protocol_version = protocol_version or self.protocol_version
         self.application, self.records = group.application, group.records
         self.application.set_leadership(False)
+        role = "coordinator" if name == COORDINATOR_GROUP else "site"
+        self.migration = LogMigration(group, self.application, role)
         self.records.put = self._put_record
         self._writes = []
 
@@ -38,8 +49,13 @@ class Replayer:
     def apply_command(self, command):
         """Return the (key, value) pairs that it writes."""
         self._writes = []
-        self.application.apply(command)
+        self.migration.apply(command)
         return self._writes
+
+    def migrate(self):
+        self.group.protocol_version = MAX_PROTOCOL_VERSION
+        while (rules := self.migration.frozen_rules) is not None:
+            self.apply_command(encode_migrate(rules.create_migrate_entry()))
 
 
 def check_replay(name, entries):

@@ -3,7 +3,7 @@
 import re
 import traceback
 from collections import Counter
-from contextlib import contextmanager, nullcontext
+from contextlib import nullcontext
 from functools import cache
 from typing import NamedTuple
 from unittest.mock import patch
@@ -11,7 +11,6 @@ from unittest.mock import patch
 from stickystats.coordinator.commit import links, publisher
 from stickystats.coordinator.commit.scheduling import followers
 from stickystats.coordinator.state.admission import open_requests
-from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol import seal
 from stickystats.site.commit.votes import delegation
 from stickystats.site.state.steward import administration
@@ -22,9 +21,7 @@ from tests.simulation.fixtures import (
     PACKED_QUERIES,
     WORKLOAD_QUERIES,
 )
-from tests.simulation.model import Model
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.profile import UNRECORDED_COMMIT_PRESETS
 from tests.simulation.simulation import Simulation
 
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
@@ -56,20 +53,9 @@ class Failure(NamedTuple):
         return f"seed {self.seed}: {self.message}\n  replay: {self.replay_command}"
 
 
-@contextmanager
-def assume_unrecorded_commits():
-    """Treat every attempt like one that was open at an upgrade, which a restore puts in doubt."""
-    with (
-        patch.object(CoordinatorState, "may_have_sent_commit", lambda self, request: True),
-        patch.object(Model, "are_commits_recorded", False),
-    ):
-        yield
-
-
 def run_seeds(seeds, preset="swarm", bug_name=None):
     """Return the summed coverage counters of the seeds that passed, and the failures."""
     counters, failures = Counter(), []
-    are_commits_recorded = preset not in UNRECORDED_COMMIT_PRESETS
     with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
         for seed in seeds:
             try:
@@ -89,7 +75,6 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     patch.dict(vars(seal), PART_LIMITS if seed % 2 else {}),
                     patch.dict(vars(links), COPY_LIMITS if seed % 5 < 3 else {}),
                     patch.dict(LINEAGES, FORM_VERSION_2_LINEAGES if seed % 11 % 2 else {}),
-                    nullcontext() if are_commits_recorded else assume_unrecorded_commits(),
                 ):
                     counters.update(Simulation(seed, preset).run())
             except Exception as error:

@@ -2,7 +2,6 @@
 
 import pytest
 
-from stickystats.coordinator.state.admission import refusals
 from stickystats.coordinator.state.archive import Archive
 from tests.simulation.runner import run_seeds
 from tests.simulation.test_simulation import run_passing_seeds
@@ -18,7 +17,7 @@ def test_key_gives_one_release_until_a_refusal(preset):
     ("owner", "function_name", "expected_message"),
     [
         (Archive, "put_idempotency", "gave two releases"),
-        (refusals, "_release_keys", "without cause: Refusal(code='idempotency_conflict'"),
+        (Archive, "release_key_group", "without cause: Refusal(code='idempotency_conflict'"),
     ],
 )
 def test_omitted_call_is_detected(monkeypatch, owner, function_name, expected_message):

@@ -124,7 +124,7 @@ def test_restore_omits_an_attempt_whose_abort_the_site_acknowledged():
     coordinator = HonestCoordinator()
     coordinator.sites["site-b"].submit(UpdatePolicy(DATASET, is_paused=True))
     release_id = coordinator.admit_request(FIRST).release_id
-    coordinator.application.machine.state.rules_version = 0
+    coordinator.application.machine.state.requests[release_id].is_decided = True
     coordinator.restart()  # After an upgrade, the log does not show whether a commit was sent.
     coordinator.exchange_messages(1000, "site-c")
     coordinator.receive("site-c", messages.Status(1, True, 0, None))

@@ -90,11 +90,3 @@ def test_refund_of_a_lost_commit_with_a_logged_decision_is_detected(monkeypatch)
 
 def test_repair_keeps_the_payer_of_a_draw_that_a_reopened_attempt_had_refunded():
     run_passing_seeds([10031049], "outages_with_rollback")
-
-
-def test_waiting_request_gets_the_current_snapshot_after_an_undetected_rollback_of_both_sides(
-    monkeypatch,
-):
-    """The seed no longer reaches this case. `tests/coordinator/recovery/test_gate.py` does."""
-    monkeypatch.setattr("tests.simulation.hosts.MAX_PROTOCOL_VERSION", 7)  # That of the seed.
-    run_passing_seeds([10037767], "coordinator_and_site_drops")

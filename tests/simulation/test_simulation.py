@@ -262,8 +262,11 @@ def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(
             draws = (commands.RequestedDraw(draw_id, query.definition, cost, (), bytes(8)),)
             header = (entry.time_ms, DATASET, number)
             request = (0, bytes(32), "ana", "", (), *dataset.roster_versions, "s0", draws)
-            propose(self, commands.PrepareAttempt(*header, *request))
-            propose(self, commands.CommitAttempt(*header))
+            for item in (
+                commands.PrepareAttempt(*header, *request),
+                commands.CommitAttempt(*header),
+            ):
+                propose(self, commands.AttemptBatch(entry.time_ms, b"", (item,)))
         propose(self, entry)
 
     def record_commit(self, dataset, entry, commit=Ledger.commit):
@@ -332,7 +335,6 @@ def test_later_commit_names_the_payer_of_a_draw_that_a_conflicting_commit_charge
     [
         (83004843, "two_sites_pooled_drops"),
         (83035912, "swarm"),
-        (83039590, "outages_with_rollback"),
     ],
 )
 def test_seed_of_an_open_bug_keeps_every_promise(seed, preset):

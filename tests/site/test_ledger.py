@@ -1,11 +1,8 @@
 """Random sequences of entries, including those that no honest coordinator sends."""
 
-import hashlib
 from collections import Counter
-from operator import attrgetter
 from random import Random
 
-import msgspec
 import pytest
 
 from stickystats.privacy.amounts import parse_amount
@@ -16,26 +13,12 @@ from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import MILLISECONDS_PER_DAY, Dataset, SiteState, Snapshot
+from tests.simulation.direct import MemoryRecords
 
 LINEAGE, ROSTER_ID = bytes(16), bytes(32)
 COSTS = {b"statistic %d" % index: ("0.1", "0.25", "1")[index % 3] for index in range(40)}
 DRAW_IDS = {item: get_draw_id(LINEAGE, "s1", get_statistic_id(item)) for item in COSTS}
 ENTRY_COUNT = 200
-
-get_ledger_fields = attrgetter(
-    "charged", "reserved", "spending_by_day", "floor", "attempts", "in_doubt_draws"
-)
-
-
-class RecordStore(dict):
-    """Hashes every write, since their order determines the revisions."""
-
-    def __init__(self):
-        self.digest = hashlib.sha256()
-
-    def put(self, key, value):
-        self[key] = value
-        self.digest.update(repr((key, value)).encode())
 
 
 class RandomHistory:
@@ -50,7 +33,7 @@ class RandomHistory:
             roster_versions={ROSTER_ID: 1},
             snapshots={"s1": Snapshot(None, 1, b"", b"")},
         )
-        self.state, self.records = SiteState(datasets={"patients": dataset}), RecordStore()
+        self.state, self.records = SiteState(datasets={"patients": dataset}), MemoryRecords()
         self.restart_ledger()
 
     def restart_ledger(self):
@@ -85,16 +68,6 @@ class RandomHistory:
                 ledger.doubts.restore_open_attempts({number: attempt})
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
-        encoded = msgspec.json.encode(get_ledger_fields(self.dataset))
-        for added_field in (
-            b',"restricted_ids":[]',
-            b',"is_unpublished":false',
-            b',"commit_sequence":0',
-            b',"vote_sequence":0',
-        ):
-            encoded = encoded.replace(added_field, b"")
-        # Version 0.2.0 has no `Refusal.earlier`, which a site never sets.
-        self.records.digest.update(encoded.replace(b'",[],null]', b'",[]]'))
 
     def _choose_definitions(self):
         start = self.random.randrange(len(COSTS))
@@ -154,14 +127,3 @@ def test_totals_match_the_draws_and_neither_charges_nor_values_change(seed, has_
         assert (dataset.charged, dataset.reserved) == (totals["charged"], totals["reserved"])
         assert has_rollbacks or dataset.charged + dataset.reserved <= dataset.total
     assert charged_ids
-
-
-def test_writes_and_states_equal_those_of_version_0_2_0():
-    """Replicas of both versions share a group. The digest is from the ledger of 0.2.0."""
-    digest = hashlib.sha256()
-    for seed in range(100):
-        history = RandomHistory(seed)
-        for _ in range(ENTRY_COUNT):
-            history.apply_entry(has_rollbacks=seed % 2)
-        digest.update(history.records.digest.digest())
-    assert digest.hexdigest()[:32] == "cb4046a0d6067082b21e38a218fe2942"

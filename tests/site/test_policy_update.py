@@ -123,9 +123,7 @@ def test_site_checks_the_requester_itself_if_the_coordinator_does_not():
     dataset = Dataset(b"", (), "rho", 1, policy=policy)
 
     def get_refusal(analyst, purpose):
-        return check_policy(
-            dataset, PrepareAttempt(0, "", 1, 0, b"", analyst, purpose, ()), 0, 0, 2
-        )
+        return check_policy(dataset, PrepareAttempt(0, "", 1, 0, b"", analyst, purpose, ()), 0, 0)
 
     assert "blocked analyst ana" in get_refusal("ana", "study").detail
     assert "requires a purpose" in get_refusal("bo", "").detail

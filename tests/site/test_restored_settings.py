@@ -138,8 +138,11 @@ def test_unreported_change_in_an_old_backup_does_not_replace_a_later_one(coordin
     assert site.dataset.policy == expected
 
 
-def test_changes_by_an_earlier_version_give_the_stricter_value(coordinator, site):
-    site.application.machine.state.rules_version = 1
+def test_changes_by_an_earlier_version_give_the_stricter_value(coordinator, site, monkeypatch):
+    """Versions up to 0.6.0 recorded no change ids."""
+    monkeypatch.setattr(
+        "stickystats.site.state.steward.administration.record_changes", lambda *_: 0
+    )
     update_policy(coordinator, site, statistic_cap="1")
     backup = save_site(site)
     update_policy(coordinator, site, statistic_cap="2", is_paused=True)

@@ -371,22 +371,6 @@ def test_refund_lowers_a_total_that_the_restore_raised(coordinator, site, stewar
     assert vote.refusal is not None
 
 
-def test_total_that_an_earlier_version_exceeded_serves_free_requests(coordinator, site):
-    site.submit(commands.SetBudget(DATASET, "epsilon", "0.1"))
-    backup = save_site(site)
-    site.submit(commands.SetBudget(DATASET, "epsilon", "5"))
-    assert request_release(coordinator, FIRST, SECOND) == "saved"
-    roll_back_site(site, backup)
-    site.application.machine.state.rules_version = 0
-    restore_site(coordinator, site)
-    assert "exceed its total" in list_problems(site)
-    site.application._propose(commands.AdoptRules(0, 1))
-    site.flush()
-    assert request_release(coordinator, SECOND) == "saved"
-    assert request_release(coordinator, THIRD) == "budget_exceeded"
-    assert not list_problems(site)
-
-
 def test_no_vote_in_doubt_stands_without_a_signature():
     site = HonestSite(SITE)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
@@ -540,7 +524,7 @@ def test_site_makes_no_new_draw_after_both_sides_were_restored(coordinator, site
 def test_dataset_that_the_backup_lacks_needs_an_account_too(coordinator, site):
     assert request_release(coordinator, FIRST) == "saved"
     machine = site.application.machine
-    state = SiteState(machine.key_check_value, rules_version=machine.state.rules_version)
+    state = SiteState(machine.key_check_value)
     restore_backup(site, (encode_state(state), {}))
     coordinator.application.machine.state.rollback_id = b"restored"
     restore_site(coordinator, site)

@@ -43,7 +43,7 @@ def test_check_goes_to_the_replica_that_has_stayed(addresses):
     assert asyncio.run(routes.call_host("holder", REQUEST)) == "unreachable"
 
 
-@pytest.mark.parametrize(("host", "is_accepted"), [("holder", True), ("", True), ("new", False)])
+@pytest.mark.parametrize(("host", "is_accepted"), [("holder", True), ("", False), ("new", False)])
 def test_forwarded_report_counts_only_for_its_own_host(addresses, host, is_accepted):
     addresses.set_address("r3", "other:3")
     routes = SourceRoutes(addresses.hosts, {"r2": create_channel(None), "r3": create_channel(host)})

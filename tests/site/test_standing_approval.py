@@ -45,7 +45,7 @@ def create_site(max_dropped_sites, name="site-a"):
 def offer_roster(site, roster, oldest_version=0):
     """Return whether the site has pinned `roster`."""
     offers = {DATASET: DatasetOffer("epsilon", (), (roster,))}
-    site.receive(Acknowledgement(None, 0, {DATASET: oldest_version}, 1, offers, protocol_version=8))
+    site.receive(Acknowledgement(None, 0, {DATASET: oldest_version}, 1, offers))
     site.flush()
     return get_roster_id(roster) in site.dataset.roster_versions
 

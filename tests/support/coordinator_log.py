@@ -12,7 +12,6 @@ from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.drops.redirects import follow_analyst
 from stickystats.protocol import messages
 from stickystats.query.schema.model import encode_schema, parse_schema
-from stickystats.versions import RULES_VERSION
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
 from tests.simulation.replay import Replayer
 
@@ -43,6 +42,8 @@ def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None, *
             on_job(options)
         return job()
 
+    if hasattr(backend, "get_api_machine"):  # The API reads no frozen state.
+        backend = SimpleNamespace(machine=backend.get_api_machine())
     request = ApiRequest("", None, {}, {}, key, json.dumps(body).encode())
     parser = BodyParser(backend, SimpleNamespace(run_job=run_job), **parser_options)
     caller = SimpleNamespace(name=analyst, token_hash=None)
@@ -50,7 +51,7 @@ def parse_request(backend, body, analyst=ADMINISTRATOR, key=None, on_job=None, *
 
 
 class CoordinatorLog(Replayer):
-    def __init__(self, rules_version=RULES_VERSION, total="1000000", has_incarnation=True):
+    def __init__(self, total="1000000"):
         super().__init__(messages.COORDINATOR_GROUP)
         self._sequence = 0
         genesis = (
@@ -58,15 +59,17 @@ class CoordinatorLog(Replayer):
             commands.CreateDataset(LINEAGE, create_schema(), "rho", SITES),
             commands.CreateAnalyst(ADMINISTRATOR, b"token", True),
         )
-        self.apply_entry(commands.Genesis(genesis, rules_version))
-        if has_incarnation:
-            self.start_incarnation(rules_version)
+        self._apply_genesis(genesis)
         roster_id = self.dataset.roster_id
         policy = messages.Policy(pooled_max_colluding=0, pooled_roster_id=roster_id)
         view = messages.DatasetView(LINEAGE, total, policy, (roster_id,), None, {})
         self.views = dict.fromkeys((*SITES, SPARE_SITE), view)
         for site in self.views:
             self.rotate_snapshot(site, "s0")
+
+    def _apply_genesis(self, genesis):
+        self.apply_entry(commands.Genesis(genesis))
+        self.start_incarnation()
 
     @property
     def machine(self):
@@ -83,12 +86,9 @@ class CoordinatorLog(Replayer):
     def apply_entry(self, entry):
         self.apply_command(messages.encode(entry))
 
-    def start_incarnation(self, rules_version=RULES_VERSION):
-        self.apply_entry(commands.StartIncarnation(1, 0, 1, True, rules_version))
-        if rules_version >= 2:
-            return self.confirm_epoch()
-        for site in list(self.machine.state.outdated_sites):
-            self.apply_entry(commands.ConfirmView(self.machine.state.rollback_id, site, 0))
+    def start_incarnation(self):
+        self.apply_entry(commands.StartIncarnation(1, 0, 1))
+        self.confirm_epoch()
 
     def confirm_epoch(self):
         state = self.machine.state
@@ -98,7 +98,7 @@ class CoordinatorLog(Replayer):
             self.submit_command(commands.FinishRepair(state.epoch, tuple(state.sites), ()))
 
     def restart_replica(self):
-        self.application.restore(self.application.serialize())
+        self.migration.restore(self.migration.serialize())
 
     def submit_command(self, command, call=None):
         sequence = self._sequence = self._sequence + 1

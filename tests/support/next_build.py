@@ -12,7 +12,7 @@ import venv
 from pathlib import Path
 
 import stickystats
-from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION, RULES_VERSION
+from stickystats.versions import MAX_PROTOCOL_VERSION, PACKAGE_VERSION
 
 NEXT_PACKAGE_VERSION = "99.0.0"
 NEXT_PROTOCOL_VERSION = MAX_PROTOCOL_VERSION + 1
@@ -44,8 +44,7 @@ _EDITS = [
     (
         "versions.py",
         "}\nBASE_PROTOCOL_VERSION",
-        f"    {NEXT_PROTOCOL_VERSION}: "
-        f'ProtocolVersion(PACKAGE_VERSION, {RULES_VERSION}, ("tally",)),\n@',
+        f'    {NEXT_PROTOCOL_VERSION}: ProtocolVersion(PACKAGE_VERSION, ("tally",)),\n@',
     ),
     ("query/statistics/model.py", "Kind = Literal[", '@"tally", '),
     ("query/statistics/model.py", "_VALUES_PER_CELL = {", '@"tally": 1, '),
@@ -56,7 +55,7 @@ _EDITS = [
     ),
     (
         "coordinator/commit/coordinator.py",
-        "output.append((link.peer, self._encode_message(acknowledgement, link)))\n",
+        "output.append((link.peer, encode(acknowledgement)))\n",
         "@" + _SEND_GREETING,
     ),
     (
@@ -72,7 +71,7 @@ _EDITS = [
     ("site/state/machine.py", "        match entry:\n", "@" + _APPLY_GREETING),
     (
         "site/state/model.py",
-        "    rules_version: int = 0\n",
+        "    restore_term: int = 0  # The Raft term of the latest `RecordRestore`.\n",
         "@    greeting_count: int | msgspec.UnsetType = msgspec.UNSET\n",
     ),
 ]

@@ -38,7 +38,6 @@ from stickystats.coordinator.state.registry.overview import (
 from stickystats.coordinator.state.registry.sites import check_site_name
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import omit_added_fields
 from stickystats.protocol.joining import INVITATION_NAME, Invitation, encode_invitation
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import POLL_INTERVAL_S, REPAIR_METHOD, RepairReport
@@ -267,7 +266,7 @@ class OperatorClient:
 
     def submit_command(self, command: commands.Command) -> None:
         call = commands.Call(secrets.token_bytes(commands.CALL_ID_BYTES))
-        self._call_leader(commands.SUBMIT_METHOD, encode(omit_added_fields((command, call))))
+        self._call_leader(commands.SUBMIT_METHOD, encode((command, call)))
 
     def _call_leader(self, method: str, payload: bytes) -> bytes:
         async def call_coordinator() -> bytes:

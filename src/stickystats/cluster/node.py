@@ -21,6 +21,7 @@ import struct
 import sys
 import time
 from collections.abc import Coroutine
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -169,6 +170,7 @@ async def _run_service(
     config_path: Path, config: NodeConfig, overrides_quorum: bool
 ) -> Restart | None:
     """Return `None` after a signal, or the next boot's options after a restart call."""
+    from stickystats.migrations.replay import LogMigration
     from stickystats.runtime.operations import Lifecycle
 
     loop = asyncio.get_running_loop()
@@ -192,7 +194,9 @@ async def _run_service(
             stop_service(Restart())
 
     set_callback_error_handler(restart_after_error)
-    service = _create_service(config, Lifecycle(overrides_quorum, request_restart, config_path))
+    create_migration = partial(LogMigration, role=config.role)
+    lifecycle = Lifecycle(overrides_quorum, request_restart, config_path, create_migration)
+    service = _create_service(config, lifecycle)
     gc.freeze()  # Keeps the imported modules out of every later collection.
     task = asyncio.create_task(service)
     loop.call_soon(collapse_pages)  # After the task's first step, in which a coordinator forks.

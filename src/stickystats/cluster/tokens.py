@@ -13,13 +13,11 @@ from stickystats.cluster.monitoring.status import (
     list_members_with_running_addresses,
 )
 from stickystats.cluster.network import OperatorClient
-from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import CoordinatorState
-from stickystats.coordinator.state.registry.sites import await_invited_sites
 from stickystats.coordinator.state.registry.tokens import create_token, hash_token
 from stickystats.filesystem.presence import is_present
-from stickystats.protocol.state_format import decode_state, encode_state
+from stickystats.migrations.checkpoints import mark_restored_state, read_coordinator_state
 from stickystats.runtime.files import open_private_file
 from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
 
@@ -53,10 +51,9 @@ def suspend_restored_tokens(data_directory: Path) -> CoordinatorState:
     with closing(RecordDatabase(data_directory, data_directory, lambda error: None)) as database:
         if (checkpoint := database.open()) is None:
             raise ValueError("the backup has no checkpoint")
-        state = decode_state(checkpoint.state, CoordinatorState)
-        await_invited_sites(state, state.time_ms)  # Also under the rules of an earlier version.
-        record_rollback(state)
-        database.write_checkpoint(replace(checkpoint, state=encode_state(state)), [])
+        encoded = mark_restored_state(checkpoint.state)
+        state = read_coordinator_state(encoded)
+        database.write_checkpoint(replace(checkpoint, state=encoded), [])
     # SQLite ignores a failed WAL checkpoint in `close`, and deletes the WAL only after a success.
     if is_present(data_directory / f"{DATABASE_NAME}-wal"):
         raise OSError(

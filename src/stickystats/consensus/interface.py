@@ -127,3 +127,21 @@ class Application(Protocol):
 
     def flush(self) -> list[tuple[Peer, bytes]]:
         """Return and clear the messages for other groups. May propose."""
+
+
+class Migration(Protocol):
+    """Precedes an application, and applies the entries of earlier versions in its place.
+
+    Its methods replace those of the application, which has the empty state while `is_pending`.
+    """
+
+    @property
+    def is_pending(self) -> bool: ...
+
+    def restore(self, state: bytes | None) -> None: ...
+
+    def serialize(self) -> bytes: ...
+
+    def apply(self, command: bytes) -> None: ...
+
+    def set_leadership(self, is_leader: bool) -> None: ...

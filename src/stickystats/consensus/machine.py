@@ -6,7 +6,7 @@ from stickystats.consensus.errors import (
     UnsupportedFormat,
     describe_unsupported_version,
 )
-from stickystats.consensus.interface import Application
+from stickystats.consensus.interface import Application, Migration
 from stickystats.consensus.lineage import Lineage
 from stickystats.consensus.messages import Boot, Checkpoint, Entry
 from stickystats.consensus.storage.overlay import Overlay
@@ -16,7 +16,9 @@ MAX_TERM_STARTS = 1024
 
 
 class Machine:
-    def __init__(self, application: Application, overlay: Overlay, max_version: int) -> None:
+    def __init__(
+        self, application: Application | Migration, overlay: Overlay, max_version: int
+    ) -> None:
         self._application = application
         self._overlay = overlay
         self._max_version = max_version

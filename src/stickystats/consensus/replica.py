@@ -18,7 +18,7 @@ from typing import Generic, Literal, TypeVar
 import msgspec
 
 from stickystats.consensus.comparison import Comparison
-from stickystats.consensus.interface import Application, Group, Peer, Records
+from stickystats.consensus.interface import Application, Group, Migration, Peer, Records
 from stickystats.consensus.leadership.paths import PATH_PREFIX
 from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.leadership.selection import Selection
@@ -87,6 +87,7 @@ class Replica(Generic[A]):
         restored_index: int | None = None,
         unix_time_us: int = 0,
         read_sensors: Callable[[], Readings] = Readings,
+        create_migration: Callable[[Group, A], Migration] | None = None,
     ) -> None:
         """Boot from `disk`, blocking. `random` yields the boot nonce, so it must never repeat.
 
@@ -110,12 +111,14 @@ class Replica(Generic[A]):
         self._has_application_message = False  # in this batch
         self.application = create_application(self)
         self.raft.create_cold_start_command = self.application.create_cold_start_command
-        self.machine = Machine(self.application, self._overlay, settings.max_protocol_version)
+        self._migration = create_migration(self, self.application) if create_migration else None
+        self._applier = self._migration or self.application
+        self.machine = Machine(self._applier, self._overlay, settings.max_protocol_version)
         self.versions = VersionNegotiation(self.raft, self.machine)
         self.raft.get_peer_version = self.versions.get_peer_version
         self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
-            self.application.restore(None)
+            self._applier.restore(None)
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
             self.provenance.restore_checkpoint(recovery.checkpoint)
@@ -152,6 +155,10 @@ class Replica(Generic[A]):
     def peer_names(self) -> list[str]:
         return self.raft.peer_names
 
+    @property
+    def is_migrating(self) -> bool:
+        return self._migration is not None and self._migration.is_pending
+
     def is_replica_slow(self, name: str) -> bool:
         raft = self.raft
         progress = raft.leader.progress.get(name) if raft.leader else None
@@ -185,7 +192,7 @@ class Replica(Generic[A]):
             self.raft.leader.choose_successor(names - self.comparison.diverged_names)
 
     def get_state(self) -> State:
-        if not self.raft.is_trusted or self.comparison.is_suspended:
+        if not self.raft.is_trusted or self.comparison.is_suspended or self.is_migrating:
             return "recovering"
         return "follower" if self._leadership_term is None else "leader"
 
@@ -196,7 +203,9 @@ class Replica(Generic[A]):
     def _compute_consensus_deadline_ms(self) -> float:
         raft, machine, reads = self.raft, self.machine, self._reads
         if (machine.applied_index < raft.commit_index and self._get_apply_count()) or (
-            not reads.is_idle and reads.is_callback_due(machine.applied_index, machine.applied_term)
+            not reads.is_idle
+            and reads.is_callback_due(machine.applied_index, machine.applied_term)
+            and not self.is_migrating
         ):
             return raft.now_ms
         return min(
@@ -342,7 +351,8 @@ class Replica(Generic[A]):
             self._report_leadership_gain(raft.leader.first_index)
         if not reads.is_idle:
             reads.exchange_messages()
-            reads.run_callbacks(machine.applied_index, machine.applied_term)
+            if not self.is_migrating:
+                reads.run_callbacks(machine.applied_index, machine.applied_term)
 
     def _replicate_entries(self, output: Output) -> None:
         """The consensus steps that follow the application's flush."""
@@ -399,19 +409,22 @@ class Replica(Generic[A]):
     def _report_leadership_loss(self) -> None:
         logger.info("no longer the leader of term %d", self._leadership_term)
         self._leadership_term = None
-        self.application.set_leadership(False)
+        self._applier.set_leadership(False)
 
     def _report_leadership_gain(self, first_index: int) -> None:
         raft = self.raft
         if raft.is_trusted and self.machine.applied_index >= first_index:
-            self.versions.propose_version()  # So that a new group starts with the latest rules.
-            if self.versions.is_proposal_pending:
+            self.versions.propose_version()  # The application never leads below `min_version`.
+            if (
+                self.versions.is_proposal_pending
+                or self.protocol_version < self.versions.min_version
+            ):
                 return
             logger.info(
                 "leader of term %d", raft.term, extra={"reason": raft.election.campaign_reason}
             )
             self._leadership_term = raft.term
-            self.application.set_leadership(True)
+            self._applier.set_leadership(True)
 
     def _take_log_write(self) -> SegmentWrite | None:
         if (batch := self.raft.take_batch()) is None:

@@ -3,11 +3,13 @@
 Each message starts with the sender's applied group version and the latest version that it supports.
 The leader logs the lowest supported version of all replicas. A replica that does not support the
 group's version ignores the group: it neither votes, nor stores an entry, nor copies a checkpoint.
+An absent replica cannot return with less than `MIN_PROTOCOL_VERSION`, so that one needs a majority.
 """
 
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Entry
 from stickystats.consensus.raft import Raft
+from stickystats.versions import MIN_PROTOCOL_VERSION
 
 
 class VersionNegotiation:
@@ -15,6 +17,7 @@ class VersionNegotiation:
         self._raft = raft
         self._machine = machine
         self._max_version = raft.settings.max_protocol_version
+        self.min_version = min(MIN_PROTOCOL_VERSION, self._max_version)
         self._peer_max_versions: dict[str, int] = {}
         self._proposal = (0, 0)  # The term and the version.
         self.unsupported_versions: dict[str, int] = {}  # Group versions, by the peer that has it.
@@ -46,7 +49,9 @@ class VersionNegotiation:
         raft, group_version = self._raft, self._machine.protocol_version
         if group_version == self._max_version or not raft.leader or raft.leader.successor:
             return
-        peer_versions = [self._peer_max_versions.get(name, 0) for name in raft.peer_names]
+        peer_versions = [
+            self._peer_max_versions.get(it, self.min_version) for it in raft.peer_names
+        ]
         version = min([self._max_version, *peer_versions])
         if version > group_version and (raft.term, version) > self._proposal:
             self._proposal = (raft.term, version)

@@ -2,7 +2,7 @@
 
 Log entries are applied with this function, so its result must not depend on the Python version.
 It reads the frozen Unicode 3.2 database, and the case folding of those characters is stable.
-A change needs a new `rules_version` at the coordinator and at the sites.
+A change needs a new protocol version, and a frozen copy in `migrations`.
 """
 
 from functools import lru_cache

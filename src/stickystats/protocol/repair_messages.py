@@ -10,7 +10,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     CallId,
     Decision,
@@ -77,7 +76,7 @@ class NetworkPage(Message, frozen=True):
 class ListCommits(Message, frozen=True, tag=5):
     start_sequence: Number
     # If the site's audit trail has this position, the page omits the events up to it.
-    archived_position: Since8[Position | None] = None
+    archived_position: Position | None = None
 
 
 class AttemptEvent(Message, frozen=True):
@@ -118,7 +117,7 @@ class CommitRecord(Message, frozen=True):
     analyst: Name
     purpose: Text
     # Of its draws that a restore has charged.
-    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
+    payers: SignedPayers = msgspec.field(default_factory=dict)
 
 
 class CommittedRelease(Message, frozen=True):

@@ -3,34 +3,25 @@
 It is JSON because amounts are integers wider than the 64 bits that MessagePack holds.
 """
 
-from typing import Protocol, TypeVar
+from typing import TypeVar
 
 import msgspec
 
-from stickystats.protocol.added_fields import omit_added_fields
-from stickystats.protocol.legacy_state import LAST_LEGACY_STATE_FORMAT, convert_legacy_state
-
 State = TypeVar("State")
 
-STATE_FORMAT = 4  # Also versions the records that are stored with the state.
+STATE_FORMAT = 5  # Also versions the records that are stored with the state.
 
 
-class _State(Protocol):
-    rules_version: int
-
-
-def encode_state(state: _State) -> bytes:
-    if state.rules_version < 3:  # A replica of version 0.7.0 may copy it.
-        return bytes([LAST_LEGACY_STATE_FORMAT]) + msgspec.json.encode(omit_added_fields(state))
+def encode_state(state: msgspec.Struct) -> bytes:
     return bytes([STATE_FORMAT]) + msgspec.json.encode(state)
 
 
 def decode_state(encoded: bytes, state_type: type[State]) -> State:
+    """Only `migrations` reads the earlier formats."""
     if encoded[0] > STATE_FORMAT:
         raise ValueError(
             f"the stored state has format {encoded[0]}, but this version of stickystats reads "
             f"formats up to {STATE_FORMAT}; upgrade stickystats"
         )
-    if encoded[0] <= LAST_LEGACY_STATE_FORMAT:
-        return msgspec.json.decode(convert_legacy_state(encoded[1:], state_type), type=state_type)
+    assert encoded[0] == STATE_FORMAT, f"a state of format {encoded[0]} was not migrated"
     return msgspec.json.decode(memoryview(encoded)[1:], type=state_type)

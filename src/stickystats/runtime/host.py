@@ -19,7 +19,7 @@ from stickystats.consensus.errors import (
     RestartRequired,
     describe_unsupported_version,
 )
-from stickystats.consensus.interface import Application, Group, Peer
+from stickystats.consensus.interface import Application, Group, Migration, Peer
 from stickystats.consensus.replica import Replica, State
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.disk import DiskJob, get_first_revision
@@ -71,6 +71,7 @@ class Host(Generic[A]):
         *,
         settings: Settings | None = None,
         overrides_quorum: bool = False,
+        create_migration: Callable[[Group, A], Migration] | None = None,
     ) -> None:
         """Lock the data directory and boot from it. Call this on the event loop's thread.
 
@@ -110,6 +111,7 @@ class Host(Generic[A]):
                 restored_index=read_restored_index(config.data_directory),
                 unix_time_us=time.time_ns() // 1000,
                 read_sensors=sensors.read_sensors,
+                create_migration=create_migration,
             )
         except BaseException as error:
             self._resources.close()

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from stickystats.consensus.interface import Group, Migration
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.times import format_date
 from stickystats.runtime.backup_directory import delete_abandoned_backup, read_backup_time_s
@@ -68,6 +69,7 @@ class Lifecycle:
     overrides_quorum: bool
     request_restart: Callable[[bool, str], None]
     config_path: Path
+    create_migration: Callable[[Group, Any], Migration] | None = None
 
 
 class OperationsServer:

@@ -13,7 +13,6 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-import msgspec
 from msgspec.structs import replace
 
 from stickystats.protocol.messages import SiteEvent
@@ -34,7 +33,6 @@ from stickystats.site.server.steward.history_server import (
 )
 from stickystats.site.server.storage.transfer import UploadCallback, upload_to_majority
 from stickystats.site.state import commands
-from stickystats.site.state.steward.command_versions import convert_command
 from stickystats.site.state.steward.offers import Approval
 
 DEFAULT_TIMEOUT_S = 30.0
@@ -133,11 +131,6 @@ class StewardClient:
         """Send `request` to one replica, once."""
         return self._runner.run(call_method(self._channels[name], request, LEADER_CALL_TIMEOUT_S))
 
-    def get_protocol_version(self) -> int:
-        self.call_leader(methods.GetLastCallId())  # Any replica answers "status"; find the leader.
-        status = self._runner.run(self._client.call_leader("status", b"", self._timeout_s))
-        return int(msgspec.msgpack.decode(status)["protocol_version"])
-
     def list_approvals(self) -> list[Approval]:
         deadline_s = time.monotonic() + self._timeout_s
         while time.monotonic() < deadline_s:
@@ -150,7 +143,6 @@ class StewardClient:
 
     def submit_command(self, command: commands.StewardCommand) -> int:
         """Apply `command` at the site, at most once, and return its event number."""
-        command = convert_command(command, self.get_protocol_version())
         call_id, actor = secrets.token_bytes(16), get_actor()
         while True:  # It repeats only if another client's command was applied meanwhile.
             call = commands.StewardCall(call_id, self.call_leader(methods.GetLastCallId()))

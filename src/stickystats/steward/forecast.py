@@ -23,10 +23,7 @@ def get_remaining_budget(budget: dict[str, str]) -> int:
     return parse_amount(budget["total"]) - spent
 
 
-def forecast_budget(status: DatasetStatus) -> BudgetForecast | None:
-    """Return `None` until the site has protocol version 8."""
-    if status.recent_spending is None:
-        return None
+def forecast_budget(status: DatasetStatus) -> BudgetForecast:
     amount, day_count = parse_amount(status.recent_spending), status.recent_day_count
     rate = _RATE_CONTEXT.divide(Decimal(format_amount(amount)), day_count).normalize()
     exhaustion_date = None

@@ -38,7 +38,6 @@ from stickystats.store.manifest import (
     read_manifest,
 )
 from stickystats.store.options import LoadError, LoadOptions, ProgressCallback
-from stickystats.versions import describe_required_upgrade
 
 if TYPE_CHECKING:
     from stickystats.ingest.load import LoadReport
@@ -94,8 +93,6 @@ def publish_snapshot(
         status = client.call_leader(methods.GetDataset(dataset))
         schema_version = _select_schema_version(status, snapshot, as_of)
         schema = decode_schema(status.schemas[schema_version - 1])
-        if schema.tables and client.get_protocol_version() < 8:  # 0.7.0 cannot read the store.
-            raise ValueError(describe_required_upgrade("publishing events", client.site_name))
         is_rebinding = snapshot in status.snapshots
         options = msgspec.structs.replace(
             options or LoadOptions(), is_rebinding=is_rebinding, limits_row_codes=not is_rebinding

@@ -233,7 +233,7 @@ class Comparison:
 
 @contextmanager
 def compare_ledgers(client: StewardClient, omits_definitions: bool = False) -> Iterator[Comparison]:
-    """`omits_definitions` needs protocol version 8 at the site, and rules out a restore."""
+    """`omits_definitions` rules out a restore."""
     # An empty file name is a temporary database, which SQLite deletes itself.
     with closing(sqlite3.connect("")) as database:
         database.execute(f"PRAGMA cache_size = -{CACHE_KIB}")

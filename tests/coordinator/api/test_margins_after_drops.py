@@ -5,11 +5,13 @@ import pytest
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.archive import Archive
+from stickystats.coordinator.state.model import Account
 from stickystats.coordinator.state.registry.default_margin import get_default_margin
 from stickystats.privacy.amounts import parse_amount
 from tests.coordinator.api.test_missed_refusal import post_with_key
 from tests.coordinator.api.test_request_forms import request_estimate
 from tests.support.coordinator_log import DATASET, SITES, CoordinatorLog, build_admit_command
+from tests.support.frozen_log import FrozenLog
 
 ROTATING_SITE, OTHER_SITE, _ = SITES
 EVERYBODY, ADULTS = {"margin": 30}, {"margin": 30, "where": "age > 17"}
@@ -26,13 +28,13 @@ def build_command(log, *statistics, key=None, on_job=None, **fields):
 
 def publish_counts(log, *statistics, **fields):
     """Return the release id, and what `OTHER_SITE` pays for it."""
-    charged = log.dataset.get_charged_amount(OTHER_SITE)
+    charged = log.dataset.accounts.get(OTHER_SITE, Account()).charged
     outcome = log.submit_command(build_command(log, *statistics, **fields))
     assert outcome.refusal is None
     if outcome.release_id in log.requests:
         log.decide_release(outcome.release_id)
         log.publish_release(outcome.release_id)
-    return outcome.release_id, log.dataset.get_charged_amount(OTHER_SITE) - charged
+    return outcome.release_id, log.dataset.accounts.get(OTHER_SITE, Account()).charged - charged
 
 
 def approve_active_roster(log):
@@ -177,7 +179,7 @@ def test_repeat_of_nine_statistics_at_two_costs_keeps_its_release(log, monkeypat
 
 
 def test_margin_stays_free_after_a_drop_under_version_0_7_0():
-    publish_counts(log := CoordinatorLog(rules_version=2), EVERYBODY)
+    publish_counts(log := FrozenLog(rules_version=2), EVERYBODY)
     drop_sites(log)
     log.start_incarnation()
     assert publish_counts(log, EVERYBODY)[1] == 0
@@ -212,3 +214,27 @@ def test_refusal_names_the_earlier_release_at_a_higher_cost(log):
     log.create_analyst("ada", "0")
     with pytest.raises(Problem, match=release_id.hex()):
         post_with_key(log, {"kind": "count"} | EVERYBODY, None)
+
+
+def test_pooled_margin_stays_free_after_the_return_of_a_site_that_version_0_7_0_dropped():
+    log = FrozenLog(rules_version=2)
+    log.publish_release(expected_id := log.admit_count(EVERYBODY, output="pooled").release_id)
+    log.change_roster(SITES[:2])
+    log.start_incarnation()
+    log.change_roster(SITES)
+    assert log.admit_count(EVERYBODY, output="pooled").release_id == expected_id
+
+
+def test_margin_keeps_the_release_that_version_0_7_0_saved_on_a_returning_roster():
+    log, release_ids = FrozenLog(rules_version=2), {}
+    for _ in range(2):
+        log.change_roster(SITES[:2])
+        log.change_roster(SITES)
+        pin = log.dataset.network_snapshot_id.hex()
+        release_ids[pin] = last_id = log.admit_count(EVERYBODY, snapshot=pin).release_id
+        log.publish_release(last_id)
+    log.start_incarnation()
+    assert len(set(release_ids.values())) == 2
+    assert log.admit_count(EVERYBODY).release_id == last_id
+    for pin, release_id in release_ids.items():
+        assert log.admit_count(EVERYBODY, snapshot=pin).release_id == release_id

@@ -95,14 +95,6 @@ def test_draws_in_the_order_of_version_0_7_0_are_found(coordinator):
     assert_draw_counts(coordinator, 1, 2, 1)
 
 
-def test_new_release_keeps_the_request_order_during_an_upgrade(coordinator):
-    publish_values(coordinator, "abc", "site-a")
-    body = create_body(CASES[:2])
-    (order,) = parse_request(coordinator, body)[1].canonical.axis_indexes
-    coordinator.machine.state.rules_version = 2
-    assert parse_request(coordinator, body)[1].canonical.axis_indexes == (order[::-1],)
-
-
 @pytest.mark.parametrize(
     ("other_column", "message"),
     [("", "needs one column of type code"), ('cause = { type = "code" }', "only code column")],

@@ -8,7 +8,6 @@ import pytest
 
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.admission.saved_release_lookup import find_earlier_release
-from stickystats.coordinator.state.model import Refused
 from stickystats.protocol.document import expand_document
 from stickystats.query.canonical.form_version import create_lineage
 from stickystats.site.state.commands import UpdatePolicy
@@ -173,27 +172,6 @@ def test_event_category_range_keeps_its_draw(coordinator):
     assert request_values(coordinator, STAGE_COUNT)["site-b", "events"] == first["site-b", "events"]
 
 
-def test_event_restriction_names_the_site_that_must_upgrade(coordinator):
-    publish_events(coordinator, "ab", "events", *SITE_NAMES)
-    publish_events(coordinator, "abc", "newer", "site-a")
-    coordinator.machine.state.protocol_versions["site-b"] = 7
-    command, _ = parse_request(coordinator, create_body(STAGE_COUNT))
-    with pytest.raises(Refused, match="site-b must upgrade"):
-        coordinator.machine.admission.checks.check_command(command)
-    command, _ = parse_request(coordinator, create_body({"kind": "count", "where": "arm <> 'a'"}))
-    assert command.restricted_ids
-    coordinator.machine.admission.checks.check_command(command)
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="0.7.0 accepts only a second draw")
-def test_event_category_range_is_admitted_for_a_site_of_070(coordinator):
-    publish_events(coordinator, "ab", "events", *SITE_NAMES)
-    publish_events(coordinator, "abc", "newer", "site-a")
-    coordinator.machine.state.protocol_versions["site-b"] = 7
-    command, _ = parse_request(coordinator, create_body(STAGE_COUNT))
-    coordinator.machine.admission.checks.check_command(command)
-
-
 @pytest.mark.parametrize("seed", range(12))
 def test_each_body_is_drawn_once_per_snapshot(coordinator, seed):
     """Only a histogram with another cell is a new statistic, and it never loses a cell."""
@@ -303,7 +281,7 @@ def test_release_whose_pin_was_lost_is_not_offered_as_earlier(coordinator, body_
     request = SimpleNamespace(
         dataset=DATASET, definitions=archive.get_catalogue_entry(0).definitions
     )
-    assert find_earlier_release(coordinator.machine.state, archive, request) is None
+    assert find_earlier_release(archive, request) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites hear only of its equivalent")

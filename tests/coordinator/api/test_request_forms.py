@@ -77,12 +77,11 @@ def test_lineage_selects_the_canonical_form(monkeypatch, is_new_lineage, release
     assert len(log.requests) == release_count
 
 
-@pytest.mark.parametrize(("rules_version", "code"), [(0, "invalid_request"), (1, "site_policy")])
-def test_huge_cost_is_refused_by_a_statistic_cap(rules_version, code):
-    log = CoordinatorLog(rules_version)
+def test_huge_cost_is_refused_by_a_statistic_cap():
+    log = CoordinatorLog()
     log.update_policy(SITES[0], statistic_cap="0.01")
-    assert log.admit_names(["a"], costs=("epsilon=1e16",)).refusal.code == code
-    assert not rules_version or (code, SITES[:1]) in list_refusals(log, "epsilon=1e16")
+    assert log.admit_names(["a"], costs=("epsilon=1e16",)).refusal.code == "site_policy"
+    assert ("site_policy", SITES[:1]) in list_refusals(log, "epsilon=1e16")
 
 
 def test_estimate_foresees_a_column_that_a_snapshot_lacks():

@@ -47,9 +47,3 @@ def test_sites_share_one_read_of_the_catalogue(coordinator, monkeypatch):
     for site in coordinator.sites:
         assert list_differences(coordinator, site, True) == (5, [])
     assert get_entry.call_count == 5
-
-
-def test_coordinator_of_protocol_version_7_returns_definitions(coordinator, monkeypatch):
-    publish_documents(coordinator, PROBE_QUERIES[:3])
-    monkeypatch.setattr(coordinator.application, "_get_shared_version", lambda link: 7)
-    assert list_differences(coordinator, "site-a", True) == (3, [])

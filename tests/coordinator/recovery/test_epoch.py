@@ -17,6 +17,7 @@ from stickystats.site.state.audit import decode_audit_event
 from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import CoordinatorLog
+from tests.support.frozen_log import FrozenLog
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import roll_back_site, save_site
 
@@ -346,7 +347,7 @@ def test_no_entry_withdraws_more_than_one_step_of_a_backlog():
 
 @pytest.mark.parametrize("phase", ["no rollback", "reboot", "unreported", "reported"])
 def test_upgrade_from_0_6_0_with_pending_requests(phase):
-    log = CoordinatorLog(rules_version=1)
+    log = FrozenLog(rules_version=1)
     decided, undecided = (log.requests[log.admit_names([name]).release_id] for name in "ab")
     votes = ((decided.release_id, decided.attempt, b"signatures"),)
     log.apply_entry(commands.RecordVotes(b"call", 1, {}, votes))
@@ -361,6 +362,7 @@ def test_upgrade_from_0_6_0_with_pending_requests(phase):
     rollback_id = log.machine.state.rollback_id
     log.start_incarnation()
     log.finish_sweeps()
+    decided, undecided = (log.requests[item.release_id] for item in (decided, undecided))
     assert log.dataset.is_open and log.machine.state.rollback_id == rollback_id
     assert decided.is_decided and decided.withdrawal is None
     # No site can prove a commit of version 0.6.0, so an attempt from before its rollback continues.

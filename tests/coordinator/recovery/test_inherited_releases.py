@@ -5,10 +5,11 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.recovery.suspension import record_rollback
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
+from stickystats.migrations.coordinator import commands as frozen_commands
+from stickystats.migrations.coordinator.recovery.suspension import record_rollback
 from tests.coordinator.state.drops.test_supersession import (
     MARGIN,
     NEW_SITES,
@@ -23,16 +24,17 @@ from tests.support.coordinator_log import (
     build_admit_command,
     create_schema,
 )
+from tests.support.frozen_log import FrozenLog
 
 
-class UpgradedLog(CoordinatorLog):
+class UpgradedLog(FrozenLog):
     """Until `start_incarnation`, an admission has only the fields of version 0.5.0."""
 
     def __init__(self):
         super().__init__(rules_version=0)
 
     def submit_command(self, command):
-        if isinstance(command, commands.Admit) and not self.machine.state.rules_version:
+        if isinstance(command, commands.Admit) and self.is_frozen:
             command = replace(command, source=b"", has_margin=False)
         return super().submit_command(command)
 
@@ -64,9 +66,8 @@ def test_repeat_that_was_canonicalized_during_the_sweep_is_stale_after_it():
     assert log.admit_count(MARGIN, key="key").release_id == log.get_final_release(old_id).release_id
 
 
-@pytest.mark.parametrize("rules_version", [2, 3])
-def test_request_under_an_older_schema_waits_for_the_sweep(rules_version):
-    log = CoordinatorLog(rules_version)
+def test_request_under_an_older_schema_waits_for_the_sweep():
+    log = CoordinatorLog()
     log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
     log.rotate_snapshot(SPARE_SITE, "s1", schema_version=2)
     log.change_roster(NEW_SITES)
@@ -103,7 +104,7 @@ def test_pooled_attempt_from_before_the_upgrade_holds_a_drop():
 @pytest.mark.parametrize("state_in_backup", ["saved", "pending", "unknown"])
 def test_recovered_release_answers_a_margin_only_if_that_has_no_earlier_release(state_in_backup):
     """The repair of version 0.6.0 stored every context that the release might have had."""
-    log = CoordinatorLog(rules_version=1)
+    log = FrozenLog(rules_version=1)
     body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
     definitions = build_admit_command(log, body).definitions
     log.change_roster(SITES[:2])
@@ -115,8 +116,8 @@ def test_recovered_release_answers_a_margin_only_if_that_has_no_earlier_release(
     record_rollback(log.machine.state)
     log.start_incarnation(rules_version=1)
     fields = (log.dataset.network_snapshot_id, definitions, ("1",), "bob", b"x")
-    release = commands.RecoveredRelease(*fields, inherited_contexts=((1, 2), (1, 3)))
-    log.submit_command(commands.RecoverReleases({}, (release,)))
+    release = frozen_commands.RecoveredRelease(*fields, inherited_contexts=((1, 2), (1, 3)))
+    log.submit_command(frozen_commands.RecoverReleases({}, (release,)))
     log.start_incarnation()
     log.finish_sweeps()
     if state_in_backup == "unknown":

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.archive import Saved
 from stickystats.privacy.amounts import parse_amount
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
+from tests.support.frozen_log import FrozenLog
 
 ANALYSTS = [f"analyst-{index}" for index in range(12)]
 TOLERANCE = 1.25
@@ -75,7 +76,7 @@ def test_work_per_entry_is_equal_at_60_and_6000_pending_releases():
 
 
 def count_repeat_work(snapshot_count, legacy_count):
-    log = CoordinatorLog(rules_version=0)
+    log = FrozenLog(rules_version=0)
 
     def release_report(**fields):
         log.publish_release(log.admit_names(["first", "second"], **fields).release_id)

@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
+from stickystats.migrations.coordinator import commands as frozen_commands
 from stickystats.protocol.messages import UsedNetwork
 from stickystats.protocol.roster import get_roster_id
 from stickystats.query.schema.model import InvalidSchema, decode_schema
 from tests.simulation.fixtures import DATASET, create_roster
 from tests.simulation.replay import serve_reads
 from tests.support.coordinator_log import SITES, CoordinatorLog, create_schema
+from tests.support.frozen_log import FrozenLog
 
 
 def test_read_before_a_lost_roster_is_recorded_does_not_change_an_admission():
@@ -31,7 +33,7 @@ def test_read_before_a_lost_roster_is_recorded_does_not_change_an_admission():
 
 @pytest.mark.parametrize("has_incarnation", [False, True], ids=["0.3.0", "0.4.0"])
 def test_added_pattern_replays_with_the_result_of_its_version(has_incarnation):
-    log = CoordinatorLog(rules_version=0, has_incarnation=has_incarnation)
+    log = FrozenLog(rules_version=0, has_incarnation=has_incarnation)
     for options in ("", ', pattern = "[A-Z]+"'):
         schema = create_schema(extra_text=f'columns.codes = {{ type = "codes"{options} }}')
         log.submit_command(commands.ExtendSchema(schema))
@@ -42,7 +44,7 @@ def test_added_pattern_replays_with_the_result_of_its_version(has_incarnation):
     ("columns", "expected"), [(None, ("site-c", "site-a", "site-b")), ((), SITES)]
 )
 def test_refusal_names_its_sites_in_the_order_of_its_version(columns, expected):
-    log = CoordinatorLog(rules_version=0, total="1")
+    log = FrozenLog(rules_version=0, total="1")
     log.publish_release(log.admit_names(["old"], columns=columns).release_id)
     log.rotate_snapshot("site-c", "s1")
     assert log.admit_names(["old", "new"], columns=columns).refusal.sites == expected
@@ -50,10 +52,10 @@ def test_refusal_names_its_sites_in_the_order_of_its_version(columns, expected):
 
 @pytest.mark.parametrize("rules_version", [1, 0])
 def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns(rules_version):
-    log = CoordinatorLog(rules_version=0, has_incarnation=False)
+    log = FrozenLog(rules_version=0, has_incarnation=False)
     log.create_analyst("ada", "2")
     log.publish_release(log.admit_names(["first"], "ada", columns=None).release_id)
-    log.apply_entry(commands.StartIncarnation(1, 0, 1))
+    log.apply_entry(frozen_commands.StartIncarnation(1, 0, 1))
     log.change_roster(SITES[:2])
     log.publish_release(log.admit_names(["second"], "ada").release_id)
     log.start_incarnation(rules_version)
@@ -65,10 +67,10 @@ def test_quota_that_version_0_4_0_converted_counts_at_a_site_that_returns(rules_
 
 
 def test_upgrade_raises_no_converted_quota_if_no_site_has_returned():
-    log = CoordinatorLog(rules_version=0, has_incarnation=False)
+    log = FrozenLog(rules_version=0, has_incarnation=False)
     log.create_analyst("ada", "3")
     log.publish_release(log.admit_names(["first"], "ada", columns=None).release_id)
-    log.apply_entry(commands.StartIncarnation(1, 0, 1))
+    log.apply_entry(frozen_commands.StartIncarnation(1, 0, 1))
     log.submit_command(commands.ProposeRoster(DATASET, SITES[1:]))  # It never becomes active.
     log.change_roster(SITES[:2])
     log.change_roster(SITES[:1])

@@ -234,7 +234,7 @@ def _reconcile_site(site_directory: Path, repairs: bool, timeout_s: float) -> bo
     }
     with (
         StewardClient(site_directory, timeout_s) as client,
-        compare_ledgers(client, client.get_protocol_version() >= 8) as comparison,
+        compare_ledgers(client, omits_definitions=True) as comparison,
     ):
         name, is_equal = client.site_name, comparison.local.missing_position is None
         print(f"{name}: {comparison.agreed_count:,} draws agree")

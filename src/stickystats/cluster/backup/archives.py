@@ -65,9 +65,10 @@ from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.coordinator.state.registry.tokens import RESTORED_TOKEN_NAME
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.filesystem.presence import is_present
+from stickystats.migrations.checkpoints import read_coordinator_state, read_site_state
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.keys import SiteKeys
-from stickystats.protocol.state_format import decode_state
+from stickystats.protocol.state_format import encode_state
 from stickystats.runtime.backup_directory import lock_backup_directory, write_backup_time
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
@@ -193,6 +194,8 @@ def restore_backup(
             sites = tuple(name for name, site in state.sites.items() if site.authority)
             check_removed_sites(removed_sites, sites)
             description = msgspec.structs.replace(description, sites=sites)
+        else:
+            site_state = _read_site_state(work_directory)
         confirm(msgspec.structs.replace(description, authorities=_read_authorities(work_directory)))
         not_before_s = int((datetime.now(UTC) - CLOCK_SKEW).timestamp())
         _renew_replicas(work_directory, description, replaces_authority)
@@ -218,7 +221,7 @@ def restore_backup(
                 encoded = msgspec.msgpack.encode(commands)
                 write_private_file(restored.data_directory / RESTORED_TOKEN_NAME, encoded)
             else:
-                write_backup_marker(work_directory, restored.data_directory)
+                write_backup_marker(restored.data_directory, site_state.chain_hash)
                 BuildRecords(restored.data_directory).save_record(RecordBuild(UNKNOWN_BUILDS))
         restore_vocabularies(work_directory, list_nodes(work_directory))
         description_path.unlink()
@@ -256,14 +259,17 @@ def verify_backup(path: Path, passphrase: str) -> tuple[Description, list[str]]:
             raise ClusterError(f"{path} cannot be restored: {error}") from error
 
 
-def _summarize_site(directory: Path) -> list[str]:
+def _read_site_state(directory: Path) -> SiteState:
     with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
         checkpoint = database.open()
-    assert checkpoint is not None
+    return SiteState() if checkpoint is None else read_site_state(checkpoint.state)
+
+
+def _summarize_site(directory: Path) -> list[str]:
     return [
         f"{name}: {dataset.unit} {format_amount(dataset.charged)} charged of "
         f"{format_amount(dataset.total)}; current snapshot: {dataset.current_snapshot or 'none'}"
-        for name, dataset in decode_state(checkpoint.state, SiteState).datasets.items()
+        for name, dataset in _read_site_state(directory).datasets.items()
     ]
 
 
@@ -433,7 +439,8 @@ def _verify_ledger(
         if checkpoint is None or checkpoint.index < required_index:
             raise DamagedState(f"it lacks the committed entry {required_index}")
         for keys in site_keys:
-            machine = SiteMachine(group, keys, Overlay(database), checkpoint.state)
+            state = encode_state(read_site_state(checkpoint.state))
+            machine = SiteMachine(group, keys, Overlay(database), state)
             if replaces_backup and not machine.is_serving:
                 raise ValueError(
                     "the ledger was rolled back, so it may not replace an earlier backup; "
@@ -447,7 +454,7 @@ def _open_coordinator_ledger(directory: Path) -> Iterator[tuple[int, Coordinator
     with closing(RecordDatabase(directory, directory, lambda error: None)) as database:
         if (checkpoint := database.open()) is None:
             raise DamagedState("it has no checkpoint")
-        yield checkpoint.index, decode_state(checkpoint.state, CoordinatorState), Overlay(database)
+        yield checkpoint.index, read_coordinator_state(checkpoint.state), Overlay(database)
 
 
 def _check_vocabularies(directory: Path, role: Role) -> MissingVocabularies:

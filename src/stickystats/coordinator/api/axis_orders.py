@@ -50,8 +50,6 @@ class AxisOrderSelector:
         restricts_events = has_event_restrictions(state.datasets[parsed.dataset].lineage)
         job = partial(list_reordered_requests, parsed.canonical, *arguments, restricts_events)
         requests = await self._queues.run_job(analyst, sum(map(len, definitions)), job)
-        if state.rules_version < 3:  # A replica of version 0.7.0 finds only the request's order.
-            requests.sort(key=lambda request: request.definitions != definitions)
         return list(map(parsed.replace_canonical, requests))
 
     async def select_form(self, analyst: str, parsed: ParsedBody, network_id: bytes) -> ParsedBody:

@@ -171,7 +171,7 @@ class BodyParser:
         return first.definitions != second.definitions
 
     def _predates_equivalents(self, release_id: bytes) -> bool:
-        """Before `rules_version` 3, each equivalent could save its own release of one body."""
+        """Before version 0.8.0, each equivalent could save its own release of one body."""
         archive = self._backend.machine.archive
         release = archive.get_release(release_id)
         return isinstance(release, Saved) and not archive.get_catalogue_digest(release.number)

@@ -99,6 +99,10 @@ class Coordinator:
         # Called when `machine.state.offer_version` may have changed, and so the site authorities.
         self.on_registry_change: Callable[[], object] = lambda: None
 
+    @property
+    def origin(self) -> bytes:
+        return self._origin
+
     def submit(
         self,
         command: commands.Command,

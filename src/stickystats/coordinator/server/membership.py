@@ -7,7 +7,6 @@ from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.commit.site_states import get_site_state
 from stickystats.coordinator.state.commands import RedeemInvitation
 from stickystats.coordinator.state.registry.overview import DESCRIBE_METHOD, describe_network
-from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.joining import JoinRequest, JoinResponse
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import REPAIR_METHOD
@@ -81,7 +80,7 @@ class MembershipServer:
         for dataset in overview.datasets:
             for site in dataset.sites:
                 site.state = get_site_state(coordinator, site.name, dataset.name, now_ms)
-        return encode(reset_added_fields(overview, self._backend.host.group.protocol_version))
+        return encode(overview)
 
     async def _repair_history(self, payload: bytes) -> bytes:
         host, request_id = self._backend.host, msgspec.msgpack.decode(payload, type=int)

@@ -34,7 +34,6 @@ from stickystats.coordinator.state.commands import (
     Admit,
     Call,
     Command,
-    ResolveRequest,
     decode_genesis,
 )
 from stickystats.coordinator.state.logical_view import create_logical_view
@@ -88,6 +87,7 @@ class CoordinatorService:
             self._transport,
             self._create_coordinator,
             overrides_quorum=lifecycle.overrides_quorum,
+            create_migration=lifecycle.create_migration,
         )
         self._host.comparison.view = create_logical_view(lambda: self._host.application.machine)
         self._health = CoordinatorHealth(self._host, self._assembler)
@@ -160,7 +160,7 @@ class CoordinatorService:
 
     async def _submit_operator_command(self, payload: bytes) -> bytes:
         command, call = _decode_command(payload)
-        if isinstance(command, ResolveRequest | Admit):
+        if isinstance(command, Admit):
             raise RpcError("a release is requested through the HTTP API, which validates it")
         try:
             await self._backend.wait_for_read_barrier()

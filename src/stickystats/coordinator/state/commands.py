@@ -21,7 +21,7 @@ from stickystats.protocol.messages import (
     UsedNetwork,
 )
 from stickystats.protocol.roster import Member, Roster
-from stickystats.versions import BASE_PROTOCOL_VERSION
+from stickystats.versions import MIN_PROTOCOL_VERSION
 
 # An RPC on the group port whose payload is a `Command` and its `Call`. Any replica accepts it.
 SUBMIT_METHOD = "submit_command"
@@ -58,7 +58,7 @@ class Admit(Message, frozen=True, tag=1):
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
     source_digest: bytes = b""  # Of the body; see `drops.redirects`.
-    protocol_version: int = BASE_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
+    protocol_version: int = MIN_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
     # Set without a pin, or if the API selected `network_snapshot_id` as an equivalent of one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
     lookup_network_id: bytes | None = None

@@ -277,8 +277,10 @@ class CoordinatorMachine:
             commands.CreateDataset
             | commands.ProposeRoster
             | commands.ChangeRoster
-            | commands.ExtendSchema,
-        ) or (isinstance(command, commands.UpdateSite | commands.RedeemInvitation)):
+            | commands.ExtendSchema
+            | commands.UpdateSite
+            | commands.RedeemInvitation,
+        ):
             self._refresh_datasets()
         return Outcome()
 

@@ -5,12 +5,10 @@ on a site's records, except `Committed.sealed`, whose size is fixed by the reque
 """
 
 import logging
-from typing import Any
 
 import msgspec
 import zstandard
 
-from stickystats.protocol.added_fields import find_layout, omit_added_fields
 from stickystats.protocol.messages.calls import *  # noqa: F403
 from stickystats.protocol.messages.calls import Call, CallBody, Reply
 from stickystats.protocol.messages.cancellations import *  # noqa: F403
@@ -24,17 +22,17 @@ from stickystats.protocol.messages.history import (
     RecoveryQuery,
 )
 from stickystats.protocol.messages.status import *  # noqa: F403
-from stickystats.protocol.messages.status import Acknowledgement, Status, VersionNotice
+from stickystats.protocol.messages.status import Acknowledgement, Status
 from stickystats.protocol.roster import Roster
 from stickystats.query.identity import hash_fields
 
 logger = logging.getLogger(__name__)
 
 
-CoordinatorMessage = Call | Acknowledgement | HistoryPage | RecoveryQuery | VersionNotice
+CoordinatorMessage = Call | Acknowledgement | HistoryPage | RecoveryQuery
 SiteMessage = Reply | Status | HistoryQuery | RecoveryAnswer
 
-_encode = msgspec.msgpack.Encoder().encode
+encode = msgspec.msgpack.Encoder().encode
 _decode_body = msgspec.msgpack.Decoder(CallBody).decode
 # Not thread-safe: calls are handled on the event loop only.
 _compress = zstandard.ZstdCompressor(level=1).compress
@@ -45,12 +43,6 @@ decode_network_snapshot = msgspec.msgpack.Decoder(NetworkSnapshot).decode
 decode_roster = msgspec.msgpack.Decoder(Roster).decode
 # What the decoders raise on malformed input.
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
-
-
-def encode(value: Any) -> bytes:
-    """A bare tuple, list or dict with added fields needs `omit_added_fields` first."""
-    has_added_fields = find_layout(value.__class__) is not None
-    return _encode(omit_added_fields(value) if has_added_fields else value)
 
 
 def log_decode_error(sender: str, payload: bytes, error: Exception) -> None:

@@ -4,7 +4,6 @@ from typing import Annotated
 
 import msgspec
 
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.fields import (
     MAX_BATCH_ATTEMPTS,
     MAX_SEALED_BYTES,
@@ -54,9 +53,9 @@ class Prepare(Message, frozen=True, tag=1):
     # By the digest of a schema: the coordinator's first version that has all of its values.
     schema_versions: dict[Digest, Number] = msgspec.field(default_factory=dict)
     time_ms: Number = 0  # Unix time at the coordinator, in case the site's clock is behind.
-    is_heavy: Since8[bool] = False  # For scheduling. A site counts values only as it validates.
+    is_heavy: bool = False  # For scheduling. A site counts values only as it validates.
     # Their aborts are in progress, so a period cap may soon regain what they have reserved.
-    aborting_attempts: Since8[tuple[Number, ...]] = ()
+    aborting_attempts: tuple[Number, ...] = ()
 
     @property
     def attempts(self) -> tuple[int, ...]:
@@ -81,11 +80,11 @@ class Abort(Message, frozen=True, tag=3):
     keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
     floor: Number = 0
     # The decided ones that were open at a cold start: lost entries can have published them.
-    reopened_attempts: Since8[tuple[Number, ...]] = ()
+    reopened_attempts: tuple[Number, ...] = ()
     # By site and reopened attempt. The site stores its own if it charges the attempt.
-    payers: Since8[dict[Name, dict[Number, SignedPayers]]] = msgspec.field(default_factory=dict)
+    payers: dict[Name, dict[Number, SignedPayers]] = msgspec.field(default_factory=dict)
     # Those of `attempts` that a site's earlier leader may have evaluated without logging a vote.
-    requests: Since8[ReleaseRequests] = ()
+    requests: ReleaseRequests = ()
 
 
 CallBody = Prepare | Commit | Abort
@@ -145,4 +144,4 @@ class Reply(Message, frozen=True, tag=1):
     call_id: CallId
     answer: Answer
     leader_nonce: LeaderNonce = b""
-    transmission: Since8[Number] = 1  # The earliest of the call that would have caused this reply.
+    transmission: Number = 1  # The earliest of the call that would have caused this reply.

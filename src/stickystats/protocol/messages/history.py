@@ -4,7 +4,6 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.fields import (
     CallId,
     Decision,
@@ -45,10 +44,8 @@ class ChargedStatistics(Message, frozen=True):
     origin: ReleaseOrigin | None = None
     restricted_ids: RestrictedIds = ()
     roster_id: bytes = b""  # Set with `origin`.
-    payers: Since8[SignedPayers] = msgspec.field(default_factory=dict)
-    decision: Since8[Decision | None] = (
-        None  # Of an open release with `origin`, as in its `Commit`.
-    )
+    payers: SignedPayers = msgspec.field(default_factory=dict)
+    decision: Decision | None = None  # Of an open release with `origin`, as in its `Commit`.
 
 
 class ChargedDraws(Message, frozen=True):
@@ -75,8 +72,8 @@ class HistoryQuery(Message, frozen=True, tag=16):
     query_id: Number
     section: Section
     cursor: Number
-    is_restoring: Since8[bool] = False  # The site has stopped serving, because of a rollback.
-    omits_definitions: Since8[bool] = False  # "catalogue" may fill `draws` instead of `charges`.
+    is_restoring: bool = False  # The site has stopped serving, because of a rollback.
+    omits_definitions: bool = False  # "catalogue" may fill `draws` instead of `charges`.
 
 
 class HistoryPage(Message, frozen=True, tag=16):
@@ -95,7 +92,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
     notices: tuple[Text, ...] = ()  # What no further repair can recover.
-    draws: Since8[tuple[ChargedDraws, ...]] = ()
+    draws: tuple[ChargedDraws, ...] = ()
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

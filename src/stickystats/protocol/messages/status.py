@@ -5,7 +5,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from stickystats.privacy.amounts import Unit
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages.cancellations import Cancellation, LastCancellationIds
 from stickystats.protocol.messages.fields import (
     Amount,
@@ -21,7 +20,7 @@ from stickystats.protocol.messages.fields import (
     RevocationIds,
 )
 from stickystats.protocol.roster import MAX_MEMBERS, Roster
-from stickystats.versions import BASE_PROTOCOL_VERSION
+from stickystats.versions import MIN_PROTOCOL_VERSION
 
 
 class Policy(Message, frozen=True):
@@ -36,9 +35,9 @@ class Policy(Message, frozen=True):
     requires_purpose: bool = False
     pooled_max_colluding: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] | None = None
     pooled_roster_id: Digest | None = None  # The roster that `pooled_max_colluding` refers to.
-    max_dropped_sites: Since8[Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)]] = 0
+    max_dropped_sites: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] = 0
     # The latest roster that the steward approved manually, once `max_dropped_sites` has been set.
-    approved_roster_id: Since8[Digest | None] = None
+    approved_roster_id: Digest | None = None
 
 
 class SnapshotView(Message, frozen=True):
@@ -133,10 +132,10 @@ class Status(Message, frozen=True, tag=2):
     log_position: LogPosition | None = None  # The latest in the site's log.
     # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
     commit_proofs: dict[Number, Decision] | None = None
-    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the site has logged.
+    protocol_version: Number = MIN_PROTOCOL_VERSION  # The one that the site has logged.
     package_version: Name = ""  # Of the site's leader. For display only.
     blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
-    last_cancellation_ids: Since8[LastCancellationIds | None] = None
+    last_cancellation_ids: LastCancellationIds | None = None
 
 
 class SparseFloor(Message, frozen=True):
@@ -168,12 +167,6 @@ class Acknowledgement(Message, frozen=True, tag=2):
     replaced_position: LogPosition | None = None
     # Set until the site has reported after a cold start or a rollback, and has that `fence_id`.
     open_attempts: tuple[Number, ...] | None = None
-    protocol_version: Number = BASE_PROTOCOL_VERSION  # The one that the coordinator has logged.
-    leader_nonce: Since8[LeaderNonce] = b""  # Of the `Status` that it answers.
-    cancellations: Since8[tuple[Cancellation, ...]] = ()  # After its `last_cancellation_ids`.
-
-
-class VersionNotice(Message, frozen=True, tag=430):
-    """A coordinator follower's answer to a `Status` that lacks an added field that it needs."""
-
-    protocol_version: Number  # As in `Acknowledgement`.
+    protocol_version: Number = MIN_PROTOCOL_VERSION  # The one that the coordinator has logged.
+    leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.
+    cancellations: tuple[Cancellation, ...] = ()  # After its `last_cancellation_ids`.

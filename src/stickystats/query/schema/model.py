@@ -172,11 +172,6 @@ def decode_schema(encoded: bytes) -> Schema:
 decode_cached_schema = lru_cache(maxsize=16)(decode_schema)
 
 
-def has_sort_ranks(encoded: bytes) -> bool:
-    """Version 0.7.0 cannot decode such a schema."""
-    return any(column.sort_rank for column in decode_schema(encoded).list_all_columns())
-
-
 def check_schema_extension(old: Schema, new: Schema, allows_reordering: bool = False) -> None:
     """Raise InvalidSchema unless `new` only adds tables, columns, values and code validation.
 

@@ -15,7 +15,6 @@ from typing import Literal, NamedTuple, cast
 
 import msgspec
 
-from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.runtime.config import format_address, parse_address
 from stickystats.runtime.net.congestion import select_bbr
 from stickystats.runtime.net.framing import FRAME_LENGTH, FrameReceiver
@@ -49,15 +48,15 @@ _TCP_INFO = struct.Struct("=100xI52xI56xI")
 Channel = Literal["replica", "peer", "rpc", "join", "download", "restore"]
 
 
-class Hello(msgspec.Struct, forbid_unknown_fields=True):
+class Hello(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     """The same in every protocol version. The sender supports `min_version` to `version`."""
 
     version: int
     channel: str
     error: str | None = None
     min_version: int = 0
-    # The acceptor's whole group, on the "replica" channel. Only it knows the other's version.
-    peer_names: Since8[frozenset[str]] = frozenset()
+    # The acceptor's whole group, on the "replica" channel. An error omits it, for version 0.7.0.
+    peer_names: tuple[str, ...] = ()
 
 
 class Identity(NamedTuple):
@@ -190,10 +189,10 @@ class Connection(FrameReceiver):
         if not self.is_established:
             raise HandshakeError(self.close_reason)
 
-    def _send_hello(self, error: str | None = None, remote_version: int = 0) -> None:
-        names = self.peer_names if remote_version >= 8 else frozenset()
+    def _send_hello(self, error: str | None = None) -> None:
+        names = () if self._is_dialer or error else tuple(self.peer_names)
         hello = Hello(MAX_PROTOCOL_VERSION, self.channel, error, MIN_PROTOCOL_VERSION, names)
-        self.send(msgspec.msgpack.encode(omit_added_fields(hello)))
+        self.send(msgspec.msgpack.encode(hello))
         self.flush()
 
     def _receive_hello(self, frame: bytes) -> None:
@@ -210,7 +209,7 @@ class Connection(FrameReceiver):
                     f"do not overlap {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade "
                     "stickystats at the end with the earlier versions"
                 )
-            self.remote_peer_names = hello.peer_names
+            self.remote_peer_names = frozenset(hello.peer_names)
             self._authorize(self)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, HandshakeError) as error:
             if not self._is_dialer:
@@ -218,7 +217,7 @@ class Connection(FrameReceiver):
             self.close(str(error))
             return
         if not self._is_dialer:
-            self._send_hello(remote_version=hello.version)
+            self._send_hello()
         assert self._hello_timer is not None
         self._hello_timer.cancel()
         self._max_frame_bytes = _MAX_FRAME_BYTES.get(self.channel, MAX_GROUP_FRAME_BYTES)

@@ -73,7 +73,7 @@ class Participant:
     ) -> None:
         self._group = group
         self._site_name = site_name
-        self._keys = keys
+        self.keys = keys
         self._genesis = genesis
         self._start_job = start_job
         self._get_time_ms = get_time_ms
@@ -101,8 +101,11 @@ class Participant:
         self.may_have_lost_ledger = False  # For `Genesis.is_cold_start`.
         self.join_rollback_id = b""  # See `Genesis`.
 
+    def get_time_ms(self) -> int:
+        return self._get_time_ms()
+
     def restore(self, state: bytes | None) -> None:
-        self.machine = SiteMachine(self._site_name, self._keys, self._group.records, state)
+        self.machine = SiteMachine(self._site_name, self.keys, self._group.records, state)
         self._planner = PreparePlanner(self._group, self.machine, self._sealer, self.checks)
 
     def serialize(self) -> bytes:

@@ -4,24 +4,16 @@ The marker is the head of the backup's audit chain. The leader's `RecordRestore`
 the marker takes effect once, on whichever replica leads, and never in a group that has moved on.
 """
 
-from contextlib import closing
 from pathlib import Path
 
-from stickystats.protocol.state_format import decode_state
 from stickystats.runtime.files import write_private_file
-from stickystats.runtime.records.database import RecordDatabase
-from stickystats.site.state.model import SiteState
 
 MARKER_NAME = "restored-backup.v1"
 JOIN_MARKER_NAME = "joined"  # Beside `node.toml`, so that it outlives the data directory.
 
 
-def write_backup_marker(backup_directory: Path, data_directory: Path) -> None:
-    """`backup_directory` holds the database that is restored into `data_directory`."""
-    with closing(RecordDatabase(backup_directory, backup_directory, lambda _: None)) as database:
-        checkpoint = database.open()
-    state = SiteState() if checkpoint is None else decode_state(checkpoint.state, SiteState)
-    write_private_file(data_directory / MARKER_NAME, state.chain_hash)
+def write_backup_marker(data_directory: Path, chain_hash: bytes) -> None:
+    write_private_file(data_directory / MARKER_NAME, chain_hash)
 
 
 def write_join_rollback_id(replica_directory: Path, join_rollback_id: bytes) -> None:

@@ -7,7 +7,6 @@ from typing import Annotated, Any, Generic, Literal, TypeVar, get_args
 
 import msgspec
 
-from stickystats.protocol.added_fields import Since8, omit_added_fields
 from stickystats.protocol.messages import Name, Policy, encode
 from stickystats.protocol.roster import Roster
 from stickystats.protocol.source_file import SourceFile
@@ -52,9 +51,9 @@ class DatasetStatus(msgspec.Struct, forbid_unknown_fields=True):
     rosters: list[Roster]  # Those that are pinned, oldest first.
     source_hosts: list[str] = []  # Those that have reported on the current sources.
     is_unwatched: bool = False
-    recent_spending: Since8[str | None] = None  # In the last `recent_day_count` days.
-    recent_day_count: Since8[int] = 1
-    current_day: Since8[int] = 0  # Since 1970, on the site's clock.
+    recent_spending: str = "0"  # In the last `recent_day_count` days.
+    recent_day_count: int = 1
+    current_day: int = 0  # Since 1970, on the site's clock.
 
 
 class LedgerEntry(msgspec.Struct, gc=False, forbid_unknown_fields=True):
@@ -270,7 +269,7 @@ def register_method(
     async def handle_payload(payload: bytes) -> bytes:
         try:
             response = await handler(msgspec.msgpack.decode(payload, type=request_type))
-            return encode(omit_added_fields(response))
+            return encode(response)
         except (ValueError, OSError) as error:
             raise RpcError(str(error)) from error
 

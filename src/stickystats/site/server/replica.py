@@ -35,10 +35,6 @@ class SiteReplica:
         return self._host.comparison.is_suspended
 
     @property
-    def protocol_version(self) -> int:
-        return self._host.group.protocol_version
-
-    @property
     def leader_term(self) -> int | None:
         return self._host.group.term if self.is_leader else None
 

@@ -93,7 +93,13 @@ def _start_services(
         config.data_directory, sample_memory_limit_bytes(config.store_memory_mib)
     )
     stores.check_formats()
-    host = Host(config, transport, create_participant, overrides_quorum=lifecycle.overrides_quorum)
+    host = Host(
+        config,
+        transport,
+        create_participant,
+        overrides_quorum=lifecycle.overrides_quorum,
+        create_migration=lifecycle.create_migration,
+    )
     host.application.backup_chain_hash = read_backup_marker(config.data_directory)
     host.application.may_have_lost_ledger = True  # A copy of its directory may have run elsewhere.
     host.application.join_rollback_id = read_join_rollback_id(lifecycle.config_path.parent)

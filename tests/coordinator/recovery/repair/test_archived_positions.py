@@ -114,9 +114,8 @@ def test_site_without_the_position_lists_its_whole_trail(coordinator, listed_eve
 def test_positions_that_advance_during_a_run_skip_no_more_events(coordinator):
     publish_queries(coordinator, range(1, 4))
     run = Mock(machine=coordinator.machine)
-    run.services.get_link.return_value.protocol_version = 8
     site = coordinator.machine.state.sites[name := SITE_NAMES[0]]
     reader, position = CommitReader(run, skips_archived_events=True), site.archived_position
     publish_queries(coordinator, range(4, 10))
     assert site.archived_position != position
-    assert reader._get_skipped_position(name) == position
+    assert reader._skipped_positions[name] == position

@@ -184,34 +184,3 @@ def test_margin_stays_free_after_a_rollback_loses_an_addition_and_its_drop(monke
     release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
     assert coordinator.read_document(release_id)
     assert coordinator.get_site_accounts() == expected_accounts
-
-
-def test_pooled_margin_stays_free_after_the_return_of_a_site_that_version_7_dropped(monkeypatch):
-    body = BODY | {"output": "pooled"}
-    with monkeypatch.context() as patch:
-        patch.setattr(direct.DirectGroup, "protocol_version", 7)
-        coordinator = create_pooled_coordinator()
-        expected_id = coordinator.apply_command(build_admit_command(coordinator, body)).release_id
-        coordinator.change_roster(*SITES[:2])
-    coordinator.settle_messages()
-    coordinator.change_roster(*SITES[:3])
-    expected_accounts = coordinator.get_site_accounts()
-    release_id = coordinator.apply_command(build_admit_command(coordinator, body)).release_id
-    assert (release_id, coordinator.get_site_accounts()) == (expected_id, expected_accounts)
-
-
-def test_margin_keeps_the_release_that_version_7_saved_on_a_returning_roster(monkeypatch):
-    def request_release(**fields):
-        return coordinator.apply_command(build_admit_command(coordinator, BODY | fields)).release_id
-
-    with monkeypatch.context() as patch:
-        patch.setattr(direct.DirectGroup, "protocol_version", 7)
-        coordinator, release_ids = RestorableCoordinator("rho"), {}
-        for _ in range(2):
-            coordinator.change_roster(*SITES[:2])
-            coordinator.change_roster(*SITES[:3])
-            release_ids[coordinator.dataset.network_snapshot_id.hex()] = last_id = request_release()
-    coordinator.settle_messages()
-    assert coordinator.machine.state.rules_version >= 3 and len(set(release_ids.values())) == 2
-    assert request_release() == last_id
-    assert {pin: request_release(snapshot=pin) for pin in release_ids} == release_ids

@@ -213,4 +213,4 @@ def test_late_recovery_keeps_the_newest_earlier_release(coordinator):
     machine = coordinator.machine
     command = fixtures.create_admit_command(fixtures.ADMINISTRATOR, PROBE_QUERIES[:1])
     request = machine.admission.create_request(command, coordinator.dataset.network_snapshot_id)
-    assert find_earlier_release(machine.state, machine.archive, request)[0] == expected_id
+    assert find_earlier_release(machine.archive, request)[0] == expected_id

@@ -7,11 +7,10 @@ from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.commands import (
     CreateAnalyst,
     ProposeRoster,
-    Refuse,
     SetDefaultQuota,
 )
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Policy, Refusal, encode
+from stickystats.protocol.messages import Policy
 from stickystats.site.state.commands import PinRoster
 from tests.simulation import fixtures
 from tests.simulation.direct import SITE_NAMES, HonestCoordinator
@@ -93,52 +92,6 @@ def test_quota_does_not_pay_again_for_a_site_that_joins(coordinator):
     assert get_charged_quota(coordinator) == "0.1"
     check_budgets(coordinator, ["0.1"] * 3)
     assert request_release(coordinator, SECOND_COUNT).code == "quota_exceeded"
-
-
-def test_entry_of_an_earlier_version_keeps_its_outcome(coordinator):
-    create_analyst(coordinator, {DATASET: "0.2"}, has_default_quota=False)
-    refusals = [request_release(coordinator, COUNT, columns=None)]
-    for site in SITE_NAMES[:2]:
-        submit_to_site(coordinator, site, fixtures.create_publish_command(site, "s1"))
-        refusals.append(request_release(coordinator, COUNT, columns=None))
-    assert [refusal and refusal.code for refusal in refusals] == [None, None, "quota_exceeded"]
-    assert request_release(coordinator, SECOND_COUNT).code == "quota_exceeded"
-
-
-def charge_while_a_site_is_dropped(coordinator):
-    """Return the refusal of a release that costs only that site, after its return."""
-    create_analyst(coordinator, {DATASET: "0.2"})
-    assert request_release(coordinator, COUNT, columns=None) is None
-    change_roster(coordinator, SITE_NAMES[:2])
-    assert request_release(coordinator, SECOND_COUNT) is None
-    change_roster(coordinator, SITE_NAMES)
-    assert request_release(coordinator, SECOND_COUNT) is None
-    check_budgets(coordinator, ["0.2"] * 3)
-    submit_to_site(coordinator, "site-c", fixtures.create_publish_command("site-c", "s1"))
-    return request_release(coordinator, COUNT)
-
-
-def test_charges_of_an_earlier_version_count_at_a_site_that_returns(coordinator):
-    assert charge_while_a_site_is_dropped(coordinator).code == "quota_exceeded"
-
-
-def test_log_of_version_0_4_0_replays_without_those_charges(coordinator):
-    coordinator.application.machine.state.keeps_legacy_charges = False
-    assert charge_while_a_site_is_dropped(coordinator) is None
-
-
-def test_refusal_of_an_earlier_version_is_stored_with_the_same_bytes(coordinator):
-    create_analyst(coordinator, {}, has_default_quota=False)
-    assert request_release(coordinator, COUNT, columns=None) is None
-    submit_to_site(coordinator, "site-a", fixtures.create_publish_command("site-a", "s1"))
-    command = replace(create_admit_command(ANALYST, [COUNT]), columns=None)
-    machine, release_id = coordinator.application.machine, coordinator.submit(command).release_id
-    refusal = Refusal("data_drift", "detail", ("site-a",))
-    machine.apply(Refuse(release_id, machine.get_release(release_id).attempt, {}, refusal, ()))
-    assert coordinator.records[b"i" + release_id] == encode(
-        [3, ["data_drift", "detail", ["site-a"]]]
-    )
-    assert machine.get_release(release_id).refusal == refusal
 
 
 def test_default_quota_is_a_hundredth_of_the_smallest_budget_until_it_is_set(coordinator):

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.model import Account
 from stickystats.privacy.amounts import parse_amount
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
+from tests.support.frozen_log import FrozenLog
 
 COST = parse_amount("1")
 
@@ -130,7 +131,7 @@ def test_revocation_takes_effect_before_its_sweep_has_finished(log):
 
 @pytest.mark.parametrize("is_sent_again", [False, True])
 def test_deferred_cancellation_of_rules_version_2_replays(is_sent_again):
-    log = CoordinatorLog(rules_version=2)
+    log = FrozenLog(rules_version=2)
     log.create_analyst("ana")
     release_id = log.admit_names(["a"], "ana").release_id
     log.apply_entry(commands.RecordColdStart(b"reboot"))

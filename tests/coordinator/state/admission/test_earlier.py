@@ -3,13 +3,14 @@
 import pytest
 
 from tests.support.coordinator_log import SITES, CoordinatorLog
+from tests.support.frozen_log import FrozenLog
 
 REPORT = ["total", "detail"]
 
 
-@pytest.fixture(params=[0, 1], ids=["saved before the upgrade", "saved by this version"])
+@pytest.fixture(params=[0, 1, None], ids=["0.5.0", "0.6.0", "this version"])
 def log(request):
-    return CoordinatorLog(rules_version=request.param)
+    return CoordinatorLog() if request.param is None else FrozenLog(request.param)
 
 
 def find_earlier_id(log):

@@ -2,6 +2,7 @@
 
 from stickystats.coordinator.state.admission.question_index import MAX_ANSWERS, get_question_key
 from tests.support.coordinator_log import DATASET, CoordinatorLog, build_admit_command
+from tests.support.frozen_log import FrozenLog
 
 
 def build_body(costs):
@@ -41,10 +42,10 @@ def test_only_the_newest_incomparable_answers_are_kept():
 
 
 def test_upgrade_indexes_the_releases_of_earlier_versions():
-    log = CoordinatorLog(rules_version=1)
+    log = FrozenLog(rules_version=1)
     precise_id = publish_costs(log, 2, 2)
     publish_costs(log, 1, 1)
-    assert list_answer_ids(log) == []
+    assert not any(key.startswith(b"a") for key in log.records)
     log.start_incarnation()
     log.finish_sweeps()
     assert list_answer_ids(log) == [precise_id]

@@ -11,7 +11,6 @@ from stickystats.coordinator.state.model import Account
 from stickystats.coordinator.state.registry.overview import list_holding_releases
 from stickystats.privacy.amounts import parse_amount
 from stickystats.protocol import messages
-from stickystats.versions import RULES_VERSION
 from tests.coordinator.state.drops.test_supersession import admit_decided_count
 from tests.coordinator.state.test_bounded_work import TOLERANCE, count_lines
 from tests.simulation.test_pooled import set_max_colluding
@@ -241,10 +240,9 @@ def test_site_that_delays_a_held_drop_can_be_dropped_too():
     assert coordinator.is_dropped and not coordinator.machine.state.requests
 
 
-@pytest.mark.parametrize(("rules_version", "expected_cost"), [(2, "1"), (RULES_VERSION, "0")])
 @pytest.mark.parametrize("has_earlier_drop", [False, True])
-def test_abandoned_per_site_release_costs_no_quota(rules_version, expected_cost, has_earlier_drop):
-    log = CoordinatorLog(rules_version)
+def test_abandoned_per_site_release_costs_no_quota(has_earlier_drop):
+    log = CoordinatorLog()
     log.create_analyst("ada", "10")
     log.decide_release(log.admit_count({"rho": 1}, "ada").release_id)
     if has_earlier_drop:
@@ -259,4 +257,4 @@ def test_abandoned_per_site_release_costs_no_quota(rules_version, expected_cost,
         log.apply_entry(SettleAttempts(name, POSITION, outcomes))
         assert log.dataset.get_charged_amount(name) == parse_amount("1")
     account = log.machine.admission.ledger.quotas.get_account("ada", DATASET)
-    assert (account.charged, account.reserved) == (parse_amount(expected_cost), 0)
+    assert (account.charged, account.reserved) == (0, 0)

@@ -160,21 +160,17 @@ def test_no_message_holds_more_than_one_part_of_a_schema(coordinator, monkeypatc
 
 
 @pytest.mark.parametrize(
-    ("names", "rules_version", "is_refused"),
+    ("names", "is_refused"),
     [
-        (("diagnosis", "code"), 3, True),
-        (("diagnosis", "source_code"), 3, True),
-        (("code", "source_code"), 3, False),
-        (("diagnosis", "code"), 2, False),
+        (("diagnosis", "code"), True),
+        (("diagnosis", "source_code"), True),
+        (("code", "source_code"), False),
     ],
 )
-def test_extension_keeps_the_column_that_a_code_set_reads(
-    coordinator, names, rules_version, is_refused
-):
+def test_extension_keeps_the_column_that_a_code_set_reads(coordinator, names, is_refused):
     lines = ['events.visits.start = { type = "date", min = 1990-01-01, max = 2030-12-31 }']
     lines += [f'events.visits.{name}.type = "code"' for name in names]
     extend_schema(coordinator, create_schema("a", "\n".join(lines[:2])))
-    coordinator.machine.state.rules_version = rules_version
     command = commands.ExtendSchema(create_schema("a", "\n".join(lines)))
     refusal = coordinator.submit(command).refusal
     assert bool(refusal and "would no longer read 'diagnosis'" in refusal.detail) == is_refused
@@ -196,22 +192,18 @@ def create_labs_schema(*names):
 
 
 @pytest.mark.parametrize(
-    ("old_names", "added_name", "rules_version", "expected_rank"),
+    ("old_names", "added_name", "expected_rank"),
     [
-        (("value",), "analyser", 3, 1),
-        (("value",), "Ward", 3, 1),
-        (("amount", "value"), "unit", 3, 1),
-        (("value",), "ward", 3, 0),
-        (("amount",), "analyser", 3, 0),
-        ((), "analyser", 3, 0),
-        (("value",), "analyser", 2, 0),
+        (("value",), "analyser", 1),
+        (("value",), "Ward", 1),
+        (("amount", "value"), "unit", 1),
+        (("value",), "ward", 0),
+        (("amount",), "analyser", 0),
+        ((), "analyser", 0),
     ],
 )
-def test_extension_keeps_the_order_of_events(
-    coordinator, old_names, added_name, rules_version, expected_rank
-):
+def test_extension_keeps_the_order_of_events(coordinator, old_names, added_name, expected_rank):
     extend_schema(coordinator, create_labs_schema(*old_names))
-    coordinator.machine.state.rules_version = rules_version
     command = commands.ExtendSchema(create_labs_schema(added_name, *old_names))
     assert [coordinator.submit(command).refusal for _ in range(2)] == [None, None]
     _, _, encoded = coordinator.dataset.schemas
@@ -220,44 +212,17 @@ def test_extension_keeps_the_order_of_events(
     assert (encoded == command.schema) == (expected_rank == 0)
 
 
-def test_column_that_needs_a_rank_waits_for_every_site_to_upgrade(coordinator):
-    extend_schema(coordinator, create_labs_schema("value"))
-    coordinator.machine.state.protocol_versions["site-b"] = 7
-    outcome = coordinator.submit(commands.ExtendSchema(create_labs_schema("unit", "value")))
-    assert "site-b must upgrade" in outcome.refusal.detail
-    extend_schema(coordinator, create_labs_schema("value", "ward"))
-
-
-@pytest.mark.parametrize("is_site_proposed_first", [False, True])
-def test_added_site_must_support_the_ranks_of_the_schema(coordinator, is_site_proposed_first):
-    extend_schema(coordinator, create_labs_schema("value"))
-    coordinator.change_roster("site-a", "site-b")
-    coordinator.sites.pop("site-c")
-    versions = coordinator.machine.state.protocol_versions
-    del versions["site-c"]
-    extension = commands.ExtendSchema(create_labs_schema("unit", "value"))
-    addition = commands.ChangeRoster(DATASET, ("site-c",), ())
-    first, second = (addition, extension) if is_site_proposed_first else (extension, addition)
-    coordinator.apply_command(first)
-    assert "site-c must upgrade" in coordinator.submit(second).refusal.detail
-    versions["site-c"] = 8
-    coordinator.apply_command(second)
-
-
 @pytest.mark.parametrize(
-    ("systems", "other_name", "rules_version", "expected"),
+    ("systems", "other_name", "expected"),
     [
-        ((None, None, "icd10", "atc"), "is_inpatient", 3, "must keep equal systems"),
-        ((None, None, "icd10", None), "is_inpatient", 3, "must keep equal systems"),
-        ((None, None, "icd10", "icd10"), "is_inpatient", 3, None),
-        (("icd10", None, "icd10", "atc"), "is_inpatient", 3, None),
-        ((None, None, "icd10", "atc"), "admitted", 3, None),
-        ((None, None, "icd10", "atc"), "is_inpatient", 2, None),
+        ((None, None, "icd10", "atc"), "is_inpatient", "must keep equal systems"),
+        ((None, None, "icd10", None), "is_inpatient", "must keep equal systems"),
+        ((None, None, "icd10", "icd10"), "is_inpatient", None),
+        (("icd10", None, "icd10", "atc"), "is_inpatient", None),
+        ((None, None, "icd10", "atc"), "admitted", None),
     ],
 )
-def test_declaration_keeps_the_order_of_a_union(
-    coordinator, systems, other_name, rules_version, expected
-):
+def test_declaration_keeps_the_order_of_a_union(coordinator, systems, other_name, expected):
     tables = [
         {
             "code": 'type = "code"' + (f', system = "{system}"' if system else ""),
@@ -266,7 +231,6 @@ def test_declaration_keeps_the_order_of_a_union(
         for system in systems
     ]
     extend_schema(coordinator, create_event_schema(diagnoses=tables[0], drugs=tables[1]))
-    coordinator.machine.state.rules_version = rules_version
     schema = create_event_schema(diagnoses=tables[2], drugs=tables[3])
     refusal = coordinator.submit(commands.ExtendSchema(schema)).refusal
     assert expected in refusal.detail if expected else refusal is None
@@ -298,4 +262,4 @@ def test_offer_shows_every_change_of_a_schema(coordinator, capsys, extra_lines, 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a union would lose an order column")
 def test_extension_declares_different_systems_for_two_tables(coordinator):
     systems = (None, None, "icd10", "atc")
-    test_declaration_keeps_the_order_of_a_union(coordinator, systems, "is_inpatient", 3, None)
+    test_declaration_keeps_the_order_of_a_union(coordinator, systems, "is_inpatient", None)

@@ -10,6 +10,7 @@ from stickystats.coordinator.state.model import Refused
 from stickystats.coordinator.state.registry.sign_on import MAX_SESSIONS_PER_ANALYST
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import CoordinatorLog
+from tests.support.frozen_log import FrozenLog
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.sign_on import SETTINGS, build_sign_in
 
@@ -36,9 +37,11 @@ def coordinator():
     return coordinator
 
 
-@pytest.mark.parametrize(("rules_version", "is_accepted"), [(0, True), (2, True), (3, False)])
+@pytest.mark.parametrize(
+    ("rules_version", "is_accepted"), [(0, True), (2, True), (3, False), (None, False)]
+)
 def test_second_spelling_is_accepted_only_in_old_logs(rules_version, is_accepted):
-    log = CoordinatorLog(rules_version)
+    log = CoordinatorLog() if rules_version is None else FrozenLog(rules_version)
     log.create_analyst("ada")
     log.restart_replica()
     assert (log.submit_command(commands.CreateAnalyst("Ada", b"x")).refusal is None) == is_accepted
@@ -194,16 +197,13 @@ def test_lost_demotion_revokes_the_last_administrator(coordinator):
     assert coordinator.machine.state.analysts[name].token_hash == b"reset"
 
 
-@pytest.mark.parametrize("saved_token", ["active", "revoked", "revoked_by_version_7"])
+@pytest.mark.parametrize("saved_token", ["active", "revoked"])
 @pytest.mark.parametrize("is_restore", [False, True])
 def test_sites_repeat_a_demotion_after_a_lost_replacement(coordinator, is_restore, saved_token):
     coordinator.apply_command(commands.CreateAnalyst("bob", b"bob", is_administrator=True))
     coordinator.apply_command(commands.LinkIdentity("bob", "s-2", b"link"))
-    if saved_token == "revoked_by_version_7":
-        coordinator.machine.state.rules_version = 2
     if saved_token != "active":
         coordinator.apply_command(commands.SetToken("bob", None))
-    coordinator.machine.apply(commands.AdoptRules(3))
     with coordinator.roll_back_on_exit(is_restore, is_cold_start=not is_restore):
         coordinator.apply_command(commands.SetToken("bob", b"replacement"))
         coordinator.apply_command(commands.RemoveRole(b"first", "s-2", 0))

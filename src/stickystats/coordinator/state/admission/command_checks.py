@@ -26,7 +26,7 @@ from stickystats.coordinator.state.registry.returning_rosters import (
 )
 from stickystats.query.identity import get_release_id, get_statistic_id
 from stickystats.query.statistics.pooled import read_mechanism
-from stickystats.versions import BASE_PROTOCOL_VERSION
+from stickystats.versions import MIN_PROTOCOL_VERSION
 
 # The API canonicalises the request again, under the schema of the current snapshot.
 STALE_SCHEMA = "stale_schema"
@@ -63,7 +63,7 @@ class CommandChecks:
 
     def check_versions(self, command: Admit, network_id: bytes) -> None:
         """Raise `Refused` if `command` is a new release for which a group must upgrade."""
-        if command.protocol_version == BASE_PROTOCOL_VERSION:
+        if command.protocol_version == MIN_PROTOCOL_VERSION:
             return
         statistic_ids = list(map(get_statistic_id, command.definitions))
         if not self.is_admitted(get_release_id(network_id, statistic_ids)):

@@ -99,6 +99,6 @@ async def _request_forwarding(
     """The forwarder may know of a move that this replica has missed, or miss one itself."""
     with suppress(RpcError):
         result = await call_method(channel, forwarded, CHECK_TIMEOUT_S)
-        if not isinstance(result, SourceReport) or result.host in (host, ""):  # 0.7.0 names none.
+        if not isinstance(result, SourceReport) or result.host == host:
             return result
     return "unreachable"

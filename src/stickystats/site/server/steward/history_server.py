@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from stickystats.privacy.amounts import Unit, format_amount
-from stickystats.protocol.added_fields import Since8
 from stickystats.protocol.messages import (
     DatasetView,
     HistoryPage,
@@ -62,7 +61,7 @@ class CheckPositions(Request[list[Position]], frozen=True):
 class ReadHistory(Request[HistoryPage], frozen=True):
     section: Section
     cursor: int = 0
-    omits_definitions: Since8[bool] = False
+    omits_definitions: bool = False
 
     def create_query(self, query_id: int) -> HistoryQuery:
         return HistoryQuery(query_id, self.section, self.cursor, False, self.omits_definitions)

@@ -6,7 +6,6 @@ from functools import partial
 from itertools import islice
 
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.added_fields import reset_added_fields
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.runtime.net.transport import Transport
@@ -80,7 +79,7 @@ class StewardServer:
             recent_day_count,
             day,
         )
-        return reset_added_fields(status, self._replica.protocol_version)
+        return status
 
     async def _list_approvals(self, _: methods.ListApprovals) -> list[Approval] | None:
         await self._replica.read_machine()

@@ -4,11 +4,27 @@ import hashlib
 import hmac
 from collections.abc import Iterable
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES, DatasetView, SnapshotView, encode
+from stickystats.protocol.messages import (
+    VOTE_SIGNATURE_BYTES,
+    DatasetView,
+    Policy,
+    SnapshotView,
+    encode,
+)
 from stickystats.query.identity import hash_fields
 from stickystats.site.state.model import Dataset
+
+MIN_SIGNED_POLICY_FIELDS = 9  # The policy of version 0.7.0.
+
+
+def _list_signed_fields(policy: Policy) -> list[object]:
+    """Omit trailing defaults, so that a stored signature stays valid if `Policy` gains a field."""
+    fields, defaults = list(astuple(policy)), astuple(Policy())
+    while len(fields) > MIN_SIGNED_POLICY_FIELDS and fields[-1] == defaults[len(fields) - 1]:
+        fields.pop()
+    return fields
 
 
 class Proofs:
@@ -60,7 +76,7 @@ class Proofs:
         return hmac.compare_digest(view.settings_signature, self._sign_settings(view))
 
     def _sign_settings(self, view: DatasetView) -> bytes:
-        change_ids, policy = sorted(view.change_ids.items()), view.policy
+        change_ids, policy = sorted(view.change_ids.items()), _list_signed_fields(view.policy)
         message = encode((view.lineage, view.total, view.lost_spending, policy, change_ids))
         return hmac.digest(self._settings_key, message, "sha256")
 

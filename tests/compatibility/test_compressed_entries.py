@@ -4,8 +4,8 @@ from random import Random
 
 import zstandard
 
-from stickystats.protocol.messages import encode
-from stickystats.site.state import commands
+from stickystats.migrations.protocol.messages import encode
+from stickystats.migrations.site import commands
 from tests.simulation import direct
 from tests.simulation.fixtures import PROBE_QUERIES
 

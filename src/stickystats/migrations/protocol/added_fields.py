@@ -11,11 +11,11 @@ from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import inspect
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 Value = TypeVar("Value")
 Since8 = Annotated[Value, msgspec.Meta(extra={"protocol_version": 8})]
-MIN_VERSION_8_TAG = 100  # Of entries, commands and messages.
+BASE_PROTOCOL_VERSION = 7
 
 
 class _Layout(NamedTuple):
@@ -91,27 +91,3 @@ def omit_added_fields(value: Any) -> Any:
         elif index not in defaults or item != defaults[index]:
             members[name] = item
     return members
-
-
-def reset_added_fields(value: Value, protocol_version: int) -> Value:
-    """Return `value` for a reader of `protocol_version`, who then behaves as its version did."""
-    return value if protocol_version >= 8 else _reset_fields(value)
-
-
-def _reset_fields(value: Any) -> Any:
-    if (layout := find_layout(value.__class__)) is None:
-        if type(value) in (tuple, list):
-            return type(value)(map(_reset_fields, value))
-        if isinstance(value, dict):
-            return {key: _reset_fields(item) for key, item in value.items()}
-        return value
-    names, fields = value.__struct_fields__, astuple(value)
-    changes = {index: _reset_fields(fields[index]) for index in layout.nested_indexes}
-    changes |= layout.defaults
-    return replace(value, **{names[index]: item for index, item in changes.items()})
-
-
-def has_added_content(value: msgspec.Struct) -> bool:
-    """Return whether `value` has a new tag, or an added field that is set."""
-    tag = value.__struct_config__.tag
-    return (isinstance(tag, int) and tag >= MIN_VERSION_8_TAG) or _reset_fields(value) != value

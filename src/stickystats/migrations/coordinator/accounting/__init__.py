@@ -1,0 +1,1 @@
+"""Reservations and charges, in budgets and in quotas. No I/O."""

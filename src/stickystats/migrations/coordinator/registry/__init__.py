@@ -1,0 +1,1 @@
+"""Analysts, sites, datasets, schemas and rosters. No I/O."""

@@ -1,0 +1,92 @@
+"""The life of an attempt at the coordinator, with every reason for which it waits.
+
+The log holds whether a request is reserved, decided or withdrawn. The other phases are only in the
+leader's memory, because the sites' logs are the decision: a new leader starts every reserved
+attempt again as `queued`, in new batches. Votes are write-once, so it gets the same ones.
+
+`screening`, `preparing`, `committing`, `aborting` and `resolving` are one round each: one call, and
+an answer from every site that it went to. No timeout ends a round: only a site's durable no, or a
+logged withdrawal, leads to `aborting`.
+"""
+
+from typing import Literal
+
+# fmt: off
+Phase = Literal[
+    "unreserved", "queued", "batching", "screening", "preparing", "recording", "committing",
+    "assembling", "aborting", "resolving", "closing",
+]
+Event = Literal[
+    "budget_reserved", "quota_reserved", "site_unchecked", "site_settling",
+    "roster_changing", "dataset_closed", "window_full", "site_down", "reserved", "activated",
+    "started", "started_after_refusal", "resumed", "withdrawn", "accepted", "refused", "postponed",
+    "recorded", "committed", "vote_lost", "assembled", "reply_invalid", "follower_failed",
+    "aborted", "in_doubt",
+]
+
+TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
+    # Admitted, with no attempt number. It is refused once what is charged rules it out.
+    "unreserved": {
+        # Other attempts hold what it needs, and may yet be refunded.
+        "budget_reserved": "unreserved",
+        "quota_reserved": "unreserved",
+        "site_unchecked": "unreserved",  # A site has yet to show that a cold start was no rollback.
+        "site_settling": "unreserved",  # A returned site has yet to report what it has charged.
+        "roster_changing": "unreserved",  # A supersession sweep can merge it into a successor.
+        "dataset_closed": "unreserved",  # From a rollback until the dataset has recovered.
+        "reserved": "queued",
+    },
+    # It holds budget and quota at the coordinator, and nothing at any site.
+    "queued": {
+        "roster_changing": "queued",
+        "dataset_closed": "queued",
+        "window_full": "queued",  # See `scheduling.scheduler`.
+        "site_down": "queued",  # It would only hold reservations at the other sites.
+        "activated": "batching",
+    },
+    # Until the next batch starts.
+    "batching": {
+        "started": "preparing",
+        "started_after_refusal": "screening",
+        "resumed": "committing",  # An earlier leader has logged its votes; see `can_resume`.
+        "withdrawn": "aborting",
+    },
+    # A prepare to only those sites that refused the analyst's last attempt. While its cause lasts,
+    # a repeated request then costs the other sites no scan and no saved draw.
+    "screening": {"accepted": "preparing", "refused": "aborting", "postponed": "screening"},
+    "preparing": {
+        "accepted": "recording",
+        "refused": "aborting",
+        # As in the site's `VOTE_TRANSITIONS`, or because the site is restoring its ledger.
+        "postponed": "preparing",
+        "site_down": "preparing",  # Only if pooled: once decided, it would hold that site's drop.
+    },
+    # Every site voted yes, so the release is saved. The votes' signatures are logged before any
+    # site charges, so that a site which loses its vote in a rollback can always be shown it.
+    "recording": {"recorded": "committing"},
+    "committing": {
+        "committed": "assembling",
+        "vote_lost": "preparing",
+        "follower_failed": "committing",
+    },
+    # Every site has charged. Some replica opens the replies and renders the document.
+    "assembling": {
+        "assembled": "closing",
+        "reply_invalid": "committing",
+        "follower_failed": "committing",
+    },
+    # The refusal is logged, and admission frees the budget, only after every site has answered. A
+    # request admitted sooner could find a reservation held, and be refused although it fits.
+    "aborting": {"aborted": "closing", "in_doubt": "resolving"},
+    # A second abort tells the sites that were rolled back whether they keep the charge.
+    "resolving": {"aborted": "closing", "in_doubt": "resolving"},
+    # The document or the refusal is proposed.
+    "closing": {},
+}
+
+
+
+
+def must_wait(phase: Phase, conditions: dict[Event, object]) -> bool:
+    """Return whether an event whose condition is true keeps an attempt in `phase`."""
+    return any(TRANSITIONS[phase][event] == phase for event in conditions if conditions[event])

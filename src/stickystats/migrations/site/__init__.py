@@ -1,0 +1,1 @@
+"""The frozen state machine of a site, for versions 0.1.0 to 0.8.0."""

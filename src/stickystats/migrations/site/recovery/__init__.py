@@ -1,0 +1,1 @@
+"""What a site's state needs only after a rollback."""

@@ -1,0 +1,1 @@
+"""The steward's commands, and the offers that await them."""
