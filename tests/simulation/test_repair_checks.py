@@ -4,10 +4,10 @@ import re
 
 import pytest
 from msgspec.structs import replace
+from stickystats.coordinator.state.drops import settlement
 
 from stickystats.coordinator.recovery.repair import releases
 from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
-from stickystats.coordinator.state.drops import settlement
 from stickystats.protocol.messages import Decision
 from tests.simulation.model import Model
 from tests.simulation.profile import PRESETS

@@ -5,11 +5,11 @@ import json
 from types import SimpleNamespace
 
 from msgspec.structs import replace
+from stickystats.coordinator.state.drops.redirects import follow_analyst
 
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.drops.redirects import follow_analyst
 from stickystats.protocol import messages
 from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member

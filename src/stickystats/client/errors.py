@@ -57,6 +57,7 @@ class ApiError(ClientError):
 
     code = "error"
     earlier: EarlierRelease | None = None  # Of a refusal, if the request has a saved answer.
+    is_charged = False  # The release was decided, so it has cost quota, but has no document.
     release_id: str | None = None  # Of an accepted release whose poll failed.
 
     def __init__(self, detail: str, status: int = 0, sites: Sequence[str] = ()) -> None:
@@ -101,7 +102,7 @@ class AlreadyDecided(ApiError):
 
 
 class Refused(ApiError):
-    """Nothing was charged. The same request succeeds once the cause is gone."""
+    """Nothing was charged, unless `is_charged`. The request succeeds once the cause is gone."""
 
 
 class BudgetExceeded(Refused):
@@ -128,6 +129,8 @@ class RosterChanged(Refused):
     """`sites` left the roster. Sending the request again gets an answer without them."""
 
     code = "roster_changed"
+    # With `is_charged`: a body for `Client.release` that reuses the remaining sites' draws.
+    request: dict[str, Any] | None = None
 
 
 class RolledBack(Refused):
@@ -156,6 +159,8 @@ class _Problem(msgspec.Struct):
     detail: str
     sites: tuple[str, ...] = ()
     earlier: EarlierRelease | None = None
+    is_charged: bool = False
+    request: dict[str, Any] | None = None
 
 
 def import_optional(module_name: str) -> Any:
@@ -176,5 +181,7 @@ def decode_problem(status: int, body: bytes) -> ApiError:
         return ApiError(f"HTTP {status} without a problem document: {body[:200]!r}", status)
     error_class = _ERROR_CLASSES.get(problem.code, Refused if status == 409 else ApiError)
     error = error_class(problem.detail, status, problem.sites)
-    error.code, error.earlier = problem.code, problem.earlier
+    error.code, error.earlier, error.is_charged = problem.code, problem.earlier, problem.is_charged
+    if isinstance(error, RosterChanged):
+        error.request = problem.request
     return error

@@ -238,13 +238,6 @@ class OperatorClient:
             )
         )
 
-    def abandon_releases(self, dataset: DatasetOverview) -> None:
-        """Activate the proposed roster of `dataset`, which ends its `holding_releases`."""
-        assert dataset.proposed_roster is not None
-        release_ids = tuple(bytes.fromhex(release.id) for release in dataset.holding_releases)
-        roster_id = bytes.fromhex(dataset.proposed_roster)
-        self.submit_command(commands.AbandonReleases(dataset.name, roster_id, release_ids))
-
     def remove_site(self, site: str, is_forced: bool = False) -> None:
         if all(item.name != site for item in self.get_overview().sites):
             raise ValueError(f"site {site!r} has neither joined nor been invited")

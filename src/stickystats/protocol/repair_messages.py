@@ -1,8 +1,8 @@
 """The bodies of `RecoveryQuery` and `RecoveryAnswer`.
 
-A coordinator that was rolled back reads what it lost from the sites. Only `RepeatReleases` changes
-a site's state. An answer holds only what the coordinator once had: what it sent, or what the site
-replied.
+The coordinator reads from the sites what its rollback lost, and the values of unpublished releases.
+Only `RepeatReleases` changes a site's state. An answer holds only what the coordinator has sent, or
+what a commit would return.
 """
 
 from typing import Annotated, Literal
@@ -12,7 +12,7 @@ import msgspec
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
     CallId,
-    Decision,
+    DecisionRecord,
     Digest,
     LastCancellationIds,
     Message,
@@ -21,7 +21,7 @@ from stickystats.protocol.messages import (
     Position,
     RestrictedIds,
     SchemaRange,
-    SignedPayers,
+    StoredDecision,
     Text,
     UsedNetwork,
 )
@@ -33,7 +33,7 @@ MAX_SEALED_RELEASES = 128
 POLL_INTERVAL_S = 0.05  # Of a command that waits for a repair.
 REPAIR_METHOD = "repair_history"  # An RPC of the coordinator; see `RepairScheduler.poll_request`.
 
-EventKind = Literal["vote", "commit", "abort", "restore"]  # An "abort" follows a commit.
+EventKind = Literal["vote", "commit", "restore"]
 
 
 class RepairReport(Message, frozen=True):
@@ -87,13 +87,11 @@ class AttemptEvent(Message, frozen=True):
     release_id: CallId  # Empty for restored charges that belong to no release.
     attempt: Number
     time_ms: Number
-    supersedes: tuple[Number, ...] = ()  # As in the commit's `Decision`.
 
 
 class CommitPage(Message, frozen=True):
     events: Annotated[tuple[AttemptEvent, ...], msgspec.Meta(max_length=MAX_PAGE_EVENTS)]
     next_sequence: Number | None
-    has_lost_time: bool  # The site can have made commits that its audit trail lacks.
 
 
 class ReadCommits(Message, frozen=True, tag=6):
@@ -109,19 +107,18 @@ class CommitRecord(Message, frozen=True):
     attempt: Number
     time_ms: Number
     is_restored: bool
-    decision: Decision | None
+    decision: DecisionRecord | None
+    stored_decision: StoredDecision | None
     dataset: Name
     snapshot: Name
     definitions: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
     restricted_ids: RestrictedIds
     analyst: Name
     purpose: Text
-    # Of its draws that a restore has charged.
-    payers: SignedPayers = msgspec.field(default_factory=dict)
 
 
 class CommittedRelease(Message, frozen=True):
-    commit_sequence: Number
+    release_id: Digest
     network_snapshot: bytes  # An encoded `NetworkSnapshot`.
     statistic_ids: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
 
@@ -137,12 +134,17 @@ class SealReleases(Message, frozen=True, tag=7):
 class SealedReleases(Message, frozen=True):
     sealed: bytes  # Empty if any release is unavailable.
     unavailable_indexes: tuple[Number, ...] = ()
+    uncommitted_indexes: tuple[Number, ...] = ()  # Those of them that the site has no commit of.
 
 
 class RepeatReleases(Message, frozen=True, tag=8):
-    """Has a site vote again on restored releases. Returns whether any vote is still pending."""
+    """Has a site vote again on its restored releases, and ask about its prepared ones.
+
+    Returns whether any of that is still pending.
+    """
 
     releases: Annotated[tuple[CommittedRelease, ...], msgspec.Meta(max_length=MAX_SEALED_RELEASES)]
+    vote_signatures: dict[Digest, bytes]  # By release id; as in `ReleaseRequest`.
     is_poll: bool = False  # If set, a vote that the site's leader has logged is not repeated.
 
 

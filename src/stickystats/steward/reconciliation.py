@@ -28,7 +28,7 @@ from stickystats.site.state.commands import RestoreCharges, RestoredCharge
 from stickystats.steward.audit_report import REQUEST_KINDS, iterate_events
 from stickystats.steward.client import StewardClient
 
-# Where a draw is charged: "open" is an attempt that the coordinator may have committed.
+# Where a draw is charged: "open" is a decided release whose commit can still be on its way.
 Source = Literal["coordinator", "open", "site"]
 
 CACHE_KIB = 32 << 10
@@ -51,10 +51,7 @@ class Difference(NamedTuple):
 def _create_charges(entry: ChargedStatistics, draws: list[Difference]) -> RestoreCharges:
     charges = tuple(RestoredCharge(draw.definition, draw.cost) for draw in draws)
     restricted_ids = tuple(draw.restricted_id for draw in draws if entry.restricted_ids)
-    payers = {it.draw_id: entry.payers[it.draw_id] for it in draws if it.draw_id in entry.payers}
-    return RestoreCharges(
-        entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids, payers=payers
-    )
+    return RestoreCharges(entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids)
 
 
 class Comparison:
@@ -69,23 +66,23 @@ class Comparison:
         self._catalogue_cursor = 0
         self.agreed_count = 0
         self.rosters: dict[bytes, Roster] = {}  # Of pooled settings and catalogue entries, by id.
-        self.open_attempts: dict[int, RestoreCharges] = {}  # By attempt number.
+        self.awaited_snapshots: dict[str, dict[int, str]] = {}  # As in `Resume`.
         self._read_views()
         database.execute(
             "CREATE TABLE draws "
             "(draw_id PRIMARY KEY, source, dataset, snapshot, definition, cost, restricted_id)"
         )
-        database.execute("CREATE TABLE catalogue (release_id, entry)")
+        database.execute("CREATE TABLE catalogue (release_id UNIQUE, entry)")
         database.execute("CREATE TABLE audited_releases (release_id PRIMARY KEY)")
 
     def compare_ledgers(self) -> None:
         """Read the coordinator, the site, and then what the coordinator has added since.
 
-        A site charges before the coordinator does, and only while the attempt is open there. So a
-        charge of the first read is in the site's ledger, and a charge in that ledger is in one of
-        the two reads, however many releases are in flight.
+        A site charges after the decision, and before the publication. So a published charge of the
+        first read is in the site's ledger, and a charge in that ledger is in one of the two reads,
+        however many releases are in flight.
         """
-        self._insert_draws(self._read_coordinator(self.open_attempts, not self._omits_definitions))
+        self._insert_draws(self._read_coordinator(is_first_read=True))
         for entry in self._client.read_ledger():
             if entry.state != "charged":
                 continue
@@ -93,7 +90,7 @@ class Comparison:
             if not self._remove_draw(draw_id, entry.cost, is_site_only=False):
                 draw = Difference(draw_id, "site", entry.dataset, entry.snapshot, b"", entry.cost)
                 self._insert_draws([draw])
-        for draw in self._read_coordinator({}):
+        for draw in self._read_coordinator(is_first_read=False):
             self._remove_draw(draw.draw_id, draw.cost, is_site_only=True)
 
     def iterate_differences(self, *sources: Source) -> Iterator[Difference]:
@@ -171,34 +168,36 @@ class Comparison:
         self.agreed_count += row_count
         return row_count > 0
 
-    def _read_coordinator(
-        self, open_attempts: dict[int, RestoreCharges], saves_catalogue: bool = False
-    ) -> Iterator[Difference]:
-        # Open attempts come first: one that closes meanwhile is then found in the catalogue.
-        for page in self._read_pages("open", 0):
-            for entry in page.charges:
-                draws = list(self._derive_draws(entry, "open"))
-                open_attempts[entry.attempt] = replace(
-                    _create_charges(entry, draws),
-                    origin=entry.origin,
-                    roster_id=entry.roster_id,
-                    decision=entry.decision,
-                )
-                yield from draws
+    def _read_coordinator(self, is_first_read: bool) -> Iterator[Difference]:
+        # A site that was rolled back can have lost its commit of an open release, so it pays now.
+        is_restore = self.local.missing_position is not None
+        saves_entries = is_first_read and not self._omits_definitions
+        # Open releases come first: one that closes meanwhile is then found in the catalogue.
+        open_entries = [entry for page in self._read_pages("open", 0) for entry in page.charges]
+        for entry in open_entries:
+            yield from self._derive_draws(entry, "coordinator" if is_restore else "open")
         for page in self._read_pages("catalogue", self._catalogue_cursor):
             self._catalogue_cursor = page.cursor
-            self.rosters |= {get_roster_id(roster): roster for roster in page.rosters}
             for entry in page.charges:
-                if saves_catalogue:
-                    row = (entry.origin and entry.origin.release_id, encode(entry))
-                    self._database.execute("INSERT INTO catalogue VALUES (?, ?)", row)
+                if saves_entries:
+                    self._save_entry(entry)
                 yield from self._derive_draws(entry, "coordinator")
             for group in page.draws:
                 yield from self._expand_draws(group)
+        for entry in open_entries if saves_entries and is_restore else ():
+            self._save_entry(entry)
+            snapshots = self.awaited_snapshots.setdefault(entry.dataset, {})
+            snapshots[entry.origin.attempt if entry.origin else 0] = entry.snapshot
+
+    def _save_entry(self, entry: ChargedStatistics) -> None:
+        """A release that got its document late has two entries, and the first counts."""
+        row = ((entry.origin and entry.origin.release_id) or None, encode(entry))
+        self._database.execute("INSERT OR IGNORE INTO catalogue VALUES (?, ?)", row)
 
     def _read_pages(self, section: Section, cursor: int) -> Iterator[HistoryPage]:
         while True:
             page = self._client.call_leader(ReadHistory(section, cursor, self._omits_definitions))
+            self.rosters |= {get_roster_id(roster): roster for roster in page.rosters}
             yield page
             if page.is_last:
                 return

@@ -81,9 +81,7 @@ class RestorePlan:
         for name, lost_views in group_views([*self._unconfirmed_views, *views.items()]).items():
             lines = dict.fromkeys(self._plan_views(name, lost_views))
             self.changes += [f"{name}: {line}" for line in lines]
-        if self._position is not None:
-            self._describe_draws("open", "reserve", "unfinished")
-        self._describe_draws("coordinator", "charge", "finished")
+        self._describe_draws("coordinator", "charge", "decided")
         comparison.read_audited_releases()
         release_counts = Counter(
             release.roster_id
@@ -109,19 +107,16 @@ class RestorePlan:
             resume = commands.Resume(
                 self._position,
                 self._views,
-                self._comparison.open_attempts,
                 self._sum_charges(),
-                self._comparison.remote.closed_ranges,
                 unconfirmed_views=tuple(self._unconfirmed_views),
-                superseded_attempts=self._comparison.remote.superseded_attempts,
-                rollback_id=self._comparison.remote.rollback_id,
+                awaited_snapshots=self._comparison.awaited_snapshots,
                 expected_roster_ids=tuple(self._roster_ids),
                 expected_schema_counts={name: self._schema_counts[name] for name in self._views},
             )
             event_number = client.submit_command(resume)
         elif self._lost_events:
             position, views = self._lost_events[-1].position, tuple(self._unconfirmed_views)
-            resume = commands.Resume(position, {}, {}, unconfirmed_views=views)
+            resume = commands.Resume(position, {}, unconfirmed_views=views)
             event_number = client.submit_command(resume)
         client.wait_for_coordinator(event_number, "the restored ledger")
         return client.call_leader(GetLocalState()).problems

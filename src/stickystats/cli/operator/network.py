@@ -136,37 +136,34 @@ def change_roster(
     discards_proposal: Annotated[
         bool, typer.Option("--withdraw", help="First withdraw the proposed roster.")
     ] = False,
-    abandons_releases: Annotated[
-        bool,
-        typer.Option(
-            "--abandon", help="End the decided releases for which an approved drop waits."
-        ),
-    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
     timeout_s: TimeoutOption = DEFAULT_TIMEOUT_S,
 ) -> None:
     """Show a dataset's roster, or propose a change, which every remaining steward must approve."""
     client = OperatorClient(directory, timeout_s)
+    if drop:
+        _confirm_drop(client.get_dataset(dataset), drop, is_confirmed)
     if add or drop or discards_proposal:
         client.change_roster(dataset, add or (), drop or (), discards_proposal)
-    if abandons_releases:
-        _abandon_releases(client, client.get_dataset(dataset), is_confirmed)
     (print_json if as_json else _print_dataset)(client.get_dataset(dataset))
 
 
-def _abandon_releases(client: OperatorClient, dataset: DatasetOverview, is_confirmed: bool) -> None:
-    if not dataset.holding_releases:
-        raise ValueError(f"no release holds an approved roster change of {dataset.name!r}")
-    total = sum(parse_amount(release.cost) for release in dataset.holding_releases)
+def _confirm_drop(dataset: DatasetOverview, sites: list[str], is_confirmed: bool) -> None:
+    releases = [item for item in dataset.decided_releases if set(item.waiting_for) & set(sites)]
+    if not releases:
+        return
+    total = sum(parse_amount(release.cost) for release in releases)
     with redirect_stdout(sys.stderr):  # Standard output can be JSON.
-        _print_holding_releases(dataset)
+        print("These decided releases wait for a site that the change drops:")
+        rows = [[release.id, release.analyst, release.cost] for release in releases]
+        print_table(["release", "analyst", dataset.unit], rows, text_count=2)
         print(
-            f"Each site loses up to {dataset.unit} {format_amount(total)} of its budget, and no "
-            "analyst gets these releases. Requesting them again is charged again."
+            f"They stay charged, up to {dataset.unit} {format_amount(total)} at each site, and get "
+            "no document until that site connects. Asking the remaining sites again is free, "
+            "except for pooled output."
         )
-        confirm_action("Abandon them?", is_confirmed)
-    client.abandon_releases(dataset)
+        confirm_action("Propose the drop?", is_confirmed)
 
 
 @app.command("update-site")
@@ -260,12 +257,3 @@ def _print_dataset(dataset: DatasetOverview) -> None:
     print_table(["site", "membership", "snapshot", "has yet to", "state"], rows, text_count=5)
     if dataset.default_margin and dataset.default_margin.margin is not None:
         print(format_default_margin(dataset.default_margin, dataset.unit))
-    if dataset.holding_releases:
-        _print_holding_releases(dataset)
-        print("They finish once their sites are up. `network roster --abandon` ends them instead.")
-
-
-def _print_holding_releases(dataset: DatasetOverview) -> None:
-    print("The approved roster waits for these decided releases, which need a dropped site:")
-    rows = [[release.id, release.analyst, release.cost] for release in dataset.holding_releases]
-    print_table(["release", "analyst", dataset.unit], rows, text_count=2)

@@ -177,7 +177,6 @@ def describe_approval(approval: Approval) -> dict[str, Any]:
     }
     if (roster := approval.roster) is not None:
         offer["roster"] = _describe_roster(approval.previous_roster, roster)
-        offer["roster"]["is_transitional"] = approval.is_transitional
         offer["roster"]["is_optional"] = approval.is_optional
     if approval.schemas:
         count = approval.previous_schema_count
@@ -271,8 +270,6 @@ def _compare_fields(previous: dict[str, Any], fields: dict[str, Any]) -> dict[st
 
 def _print_roster(roster: dict[str, Any]) -> None:
     print(f"\nRoster version {roster['version']}, id {roster['id']}")
-    if roster.get("is_transitional"):
-        print("Transitional: offered to finish the releases in progress at the roster change.")
     if roster.get("is_optional"):
         print("Optional: your standing approval covers it. Approve it only for a permanent drop.")
     rows = [list(site.values()) for site in roster["sites"]]

@@ -15,7 +15,7 @@ from stickystats.coordinator.state.accounting.restrictions import (
     list_older_schemas,
     select_statistic,
 )
-from stickystats.coordinator.state.archive import Saved, get_idempotency_id
+from stickystats.coordinator.state.archive import Saved, Unpublished, get_idempotency_id
 from stickystats.coordinator.state.commands import Admit
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
@@ -74,8 +74,8 @@ def find_repeated_form(
 def get_release_order(machine: CoordinatorMachine, release_id: bytes) -> tuple[int, int]:
     """Return a key that sorts saved releases by age, and then open ones."""
     release = machine.get_release(release_id)
-    assert isinstance(release, Saved | Request)
-    return (0, release.number) if isinstance(release, Saved) else (1, release.sequence)
+    assert isinstance(release, Saved | Unpublished | Request)
+    return (1, release.sequence) if isinstance(release, Request) else (0, release.number)
 
 
 def merge_forms(sources: Sequence[ParsedBody]) -> ParsedBody:

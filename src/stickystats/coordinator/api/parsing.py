@@ -41,8 +41,8 @@ from stickystats.coordinator.state.archive import (
     Saved,
 )
 from stickystats.coordinator.state.commands import Admit
-from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.model import Refused, get_source_digest
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.registry.returning_rosters import (
     find_active_equivalent,
     get_request_version,

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -41,12 +41,15 @@ class Problem(Exception):
         sites: Sequence[str] = (),
         retry_after_s: float = 1.0,
         earlier: outcomes.EarlierRelease | None = None,
+        is_charged: bool = False,
     ) -> None:
         super().__init__(detail)
         self.code = code
         self.detail = detail
         self.sites = sites
         self.earlier = earlier
+        self.is_charged = is_charged
+        self.request_body = b""  # Of a request that reuses the draws of an unpublished release.
         self.retry_after_s = retry_after_s
 
 
@@ -58,7 +61,8 @@ def convert_refusal(refusal: Refusal) -> Problem:
     detail, earlier = refusal.detail, describe_earlier_release(refusal.earlier)
     if earlier is not None:
         detail += f"; the answer on an earlier snapshot is saved and free: release {earlier['id']}"
-    return Problem(refusal.code, detail, sites=refusal.sites, earlier=earlier)
+    sites, is_charged = refusal.sites, refusal.is_charged
+    return Problem(refusal.code, detail, sites=sites, earlier=earlier, is_charged=is_charged)
 
 
 def create_json_response(
@@ -89,6 +93,10 @@ def create_problem_response(problem: Problem, status: int | None = None) -> ApiR
         fields["sites"] = problem.sites
     if problem.earlier:
         fields["earlier"] = problem.earlier
+    if problem.is_charged:
+        fields["is_charged"] = True
+    if problem.request_body:
+        fields["request"] = cast(dict[str, Any], msgspec.Raw(problem.request_body))
     headers = {"Content-Type": PROBLEM_CONTENT_TYPE}
     if status in (429, 503):
         headers["Retry-After"] = str(max(1, math.ceil(problem.retry_after_s)))

@@ -102,7 +102,9 @@ class Router:
         queues = AnalystQueues(pool)
         parser = BodyParser(backend, queues, get_vocabulary)
         waiting_sites = WaitingSites(backend, transport)
-        self.releases = ReleaseHandlers(backend, authenticator, waiting_sites, parser)
+        self.releases = ReleaseHandlers(
+            backend, authenticator, waiting_sites, parser, queues, get_vocabulary
+        )
         # By the digest of a body. Front ends cache the others; see `ParsedBody.is_expanded`.
         self.expanded_bodies: SizedCache[bytes, ParsedBody] = SizedCache(EXPANDED_BODY_CACHE_BYTES)
         library = LibraryHandlers(backend, authenticator, queues, get_vocabulary)

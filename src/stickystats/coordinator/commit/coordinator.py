@@ -31,7 +31,6 @@ from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.recovery.site_checks import SiteChecks
 from stickystats.coordinator.state import commands, numbering
 from stickystats.coordinator.state.admission.group_versions import get_group_version
-from stickystats.coordinator.state.drops import settlement
 from stickystats.coordinator.state.model import Outcome, Request
 from stickystats.coordinator.state.registry.revocations import select_lost_ids
 from stickystats.protocol import messages
@@ -153,8 +152,8 @@ class Coordinator:
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """Report some stored documents of a job, by index. An empty one has failed."""
         self._request_flush()
-        if self.repairs is not None and self.repairs.run is not None:
-            self.repairs.run.add_documents(call_id, documents)
+        if self.repairs is not None:
+            self.repairs.documents.add_documents(call_id, documents)
         if self.driver is not None:
             self.driver.finish_assembly(call_id, documents)
         else:
@@ -310,8 +309,7 @@ class Coordinator:
         elif self.repairs is None or not self._has_incarnation():
             return
         elif isinstance(message, messages.RecoveryAnswer):
-            if self.repairs.run is not None:
-                self.repairs.run.add_answer(link.name, message)
+            self.repairs.add_answer(link.name, message)
         elif message.section == "recovery":
             report = self.repairs.poll_request(link.name, message.cursor, self._now_ms)
             page = messages.HistoryPage(
@@ -397,10 +395,6 @@ class Coordinator:
                 self._request_flush()  # The call has failed, or the round has ended.
             elif caller.deadline_ms < self._deadline_ms:
                 self._deadline_ms = caller.deadline_ms
-        if isinstance(answer, messages.Aborted) and position is not None:
-            outcomes = settlement.get_outcomes(self.machine.state.sites[link.name], answer)
-            if outcomes and link.take_log_credit(len(encode(reply)), self._now_ms):
-                self._propose(commands.SettleAttempts(link.name, position, outcomes))
 
     def _receive_status(
         self, peer: Peer, link: Link, status: messages.Status, size_bytes: int
@@ -486,21 +480,23 @@ class Coordinator:
             run = self.repairs and self.repairs.run
             if query.is_restoring and run and link.name in run.answered_sites:
                 return  # The run can still log charges that the site has lost. The steward retries.
-            if self.driver is not None and query.section == "open":
-                self.driver.progress.discard_votes(link)
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
-                page = read_history(
-                    self.machine, link.name, position, query, self.driver, self.signer
-                )
+                page = read_history(self.machine, link.name, position, query, self.signer)
                 page = replace(page, rollback_id=self.machine.state.rollback_id)
                 self._history_pages.append((peer, encode(page)))
                 self._request_flush()
 
-        # Without the read barrier, a deposed leader would omit the latest charges.
-        if self.driver and self._history_query_counts[link.name] < MAX_PENDING_QUERIES_PER_SITE:
+        if not self.driver or self._history_query_counts[link.name] >= MAX_PENDING_QUERIES_PER_SITE:
+            return
+        if (query.section, query.cursor) != ("open", 0):
             self._history_query_counts[link.name] += 1
+            # Without the read barrier, a deposed leader would omit the latest charges.
             self._group.request_read(answer_query)
+        elif link.take_log_credit(0, self._now_ms):
+            self._history_query_counts[link.name] += 1
+            # Otherwise a vote that the site has lost could decide an attempt that the page omits.
+            self.submit(commands.VoidVotes(link.name), lambda _: answer_query())
 
     def _flush_acknowledgements(self, driver: Driver) -> list[tuple[Peer, bytes]]:
         state, registry, floors = (
@@ -516,7 +512,7 @@ class Coordinator:
                 site, has_offers = state.sites[link.name], offer_version == state.offer_version
                 is_checked = not state.needs_report(link.name)
                 has_offers &= is_checked
-                # A site's own rollback can lose its fence, and the refunds that followed it.
+                # A site's own rollback can lose its fence.
                 is_fenced = is_checked and link.fence_id == state.fence_id
                 has_sparse_floor = link.needs_sparse_floor and is_checked
                 schema_range, link.schema_range = link.schema_range, None
@@ -528,7 +524,7 @@ class Coordinator:
                     oldest_versions,
                     state.offer_version,
                     offers,
-                    settlement.lower_floors(site, floors),
+                    floors,
                     link.take_status_delay_ms(self._now_ms),
                     schema_part=part,
                     revocation_ids=() if has_offers else tuple(state.revocation_ids),
@@ -538,18 +534,26 @@ class Coordinator:
                     sparse_floor=get_sparse_floor() if has_sparse_floor else None,
                     log_position=self._site_checks.get_signed_position(),
                     replaced_position=self._site_checks.get_replaced_position(link),
-                    open_attempts=None if is_fenced else get_sparse_floor().open_numbers,
+                    needs_report=not is_fenced,
+                    outcomes=self._take_outcomes(link),
                     protocol_version=self._group.protocol_version,
                     leader_nonce=link.leader_nonce,
                     cancellations=self._site_checks.sign_unlogged_cancellations(link),
                 )
                 if link.record_acknowledgement(acknowledgement, self._now_ms):
                     output.append((link.peer, encode(acknowledgement)))
-                if site.unsettled_attempts:
-                    for abort in driver.calls.create_settlement_aborts(link.name):
-                        driver.caller.send_once(abort, link)
         self._unacknowledged.clear()
         return output
+
+    def _take_outcomes(self, link: Link) -> tuple[messages.AttemptOutcome, ...]:
+        questions, link.unresolved_attempts = link.unresolved_attempts, ()
+        if not questions or self.machine.state.select_suspended_sites([link.name]):
+            return ()
+        outcomes = filter(None, map(self.machine.admission.decisions.find_outcome, questions))
+        return tuple(
+            replace(item, decision=item.decision and self.signer.sign_decision(item.decision))
+            for item in outcomes
+        )
 
     def _get_position(self, link: Link) -> messages.Position | None:
         logged = self.machine.state.sites[link.name].position

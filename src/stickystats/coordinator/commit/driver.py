@@ -66,7 +66,7 @@ class Driver:
         self._retries: list[Attempt] = []
         self._retry_ms = math.inf
         self.calls = CallBuilder(machine, self.queue.backlog, signer)
-        self.progress = Progress(machine.state, self._active, caller)
+        self.progress = Progress(self._active, caller)
         self.followers = followers
         self.caller = caller
         self.assemblies = assemblies
@@ -106,7 +106,7 @@ class Driver:
             return
         body = call_round.body
         if isinstance(body, messages.Prepare) and isinstance(answer, messages.Votes):
-            if answer.refusals or answer.postponed or answer.void_predecessors:
+            if answer.refusals or answer.postponed:
                 self._record_votes(call_id, link.name, answer)
             call_round.vote_signatures.append(answer.signatures)
             link.vote_time_ms = answer.time_ms
@@ -114,16 +114,16 @@ class Driver:
             call_round.sealed_replies[link] = answer.sealed
         elif isinstance(body, messages.Commit) and isinstance(answer, messages.NotPrepared):
             return self._advance_batch(self.caller.rounds.pop(call_id).attempts, "vote_lost")
-        elif isinstance(body, messages.Abort) and isinstance(answer, messages.Aborted):
-            self._record_abort_outcomes(call_id, link.name, answer)
-        else:
+        elif not (isinstance(body, messages.Abort) and isinstance(answer, messages.Aborted)):
             return self.caller.record_failure(call_round, link)
         self.caller.record_answer(call_round, link, self.now_ms)
         if not call_round.unanswered:
             self._finish_round(self.caller.rounds.pop(call_id))
 
     def on_votes_recorded(self, call_id: bytes) -> None:
-        self._advance_batch(self._recording_batches.pop(call_id, ()), "recorded")
+        batch = self._recording_batches.pop(call_id, ())
+        self._advance_batch([item for item in batch if not item.request.is_decided], "votes_voided")
+        self._advance_batch([item for item in batch if item.request.is_decided], "recorded")
 
     def finish_assembly(self, call_id: bytes, documents: dict[int, bytes]) -> None:
         """`documents` are by index in the batch. An empty one has failed."""
@@ -161,13 +161,15 @@ class Driver:
         phase, links = batch[0].phase, self.queue.get_links(batch[0].request)
         if phase in ("screening", "preparing"):
             time_ms, numbers = self.publisher.get_time_ms(), self.queue.list_aborting_attempts()
-            call = self.calls.create_prepare(batch, links, time_ms, numbers)
+            call = self.calls.create_prepare(batch, time_ms, numbers)
+            for attempt in batch:
+                attempt.log_sequence = self._state.log_sequence
             if phase == "screening":
                 sites = batch[0].screening_sites
                 links = tuple(link for link in links if link.name in sites) or links
             self.caller.start_round(call, batch, links, self._select_followers(links))
         elif phase == "recording":
-            if all(item.request.attempt in item.request.votes.signatures for item in batch):
+            if all(attempt.request.is_decided for attempt in batch):
                 return self._advance_batch(batch, "recorded")
             self._recording_batches[batch[0].call_id] = batch
             positions = self._omit_logged_positions(_get_positions(links))
@@ -182,9 +184,9 @@ class Driver:
             commit = self.calls.create_commit(batch, names)
             commit_round = self.caller.start_round(commit, batch, links, names, reply_bytes)
             self.assemblies.start_collection(commit_round)
-        elif phase in ("aborting", "resolving"):
+        elif phase == "aborting":
             names = self._select_followers(links)
-            self.caller.start_round(self.calls.create_abort(batch, links), batch, links, names)
+            self.caller.start_round(self.calls.create_abort(batch), batch, links, names)
         elif phase == "closing":
             positions = self._omit_logged_positions(_get_positions(links))
             entries = [create_refusal(attempt, self.queue.refusing_sites) for attempt in batch]
@@ -223,7 +225,7 @@ class Driver:
             if isinstance(body, messages.Prepare):
                 parts[attempt.count_votes(links, self.now_ms)].append(attempt)
             else:
-                parts["in_doubt" if attempt.in_doubt_sites else "aborted"].append(attempt)
+                parts["aborted"].append(attempt)
         for event, attempts in parts.items():
             self._advance_batch(attempts, event)
 
@@ -233,21 +235,12 @@ class Driver:
             attempt.refusals[site] = Refusal(refusal.code, refusal.detail[:MAX_DETAIL_LENGTH])
         for attempt in self._find_attempts(call_id, votes.postponed):
             attempt.postponing_sites += (site,)
-        for attempt in self._find_attempts(call_id, votes.void_predecessors):
-            attempt.are_predecessors_void = True
-
-    def _record_abort_outcomes(self, call_id: bytes, site: str, outcomes: messages.Aborted) -> None:
-        for attempt in self._find_attempts(call_id, outcomes.in_doubt):
-            attempt.in_doubt_sites.add(site)
-        for attempt in self._find_attempts(call_id, outcomes.charged):
-            if attempt.refusals.get(site) != messages.REUSED_REFUSAL:
-                attempt.charged_sites.add(site)
 
     def _create_publication(self, attempt: Attempt, document: bytes) -> Publish:
         attempt.advance_phase("assembled")
-        request, is_void = attempt.request, attempt.are_predecessors_void
+        request = attempt.request
         self.queue.refusing_sites.pop((request.dataset, request.analyst), None)
-        return Publish(request.release_id, request.attempt, {}, document, (), is_void)
+        return Publish(request.release_id, request.attempt, {}, document)
 
     def _find_attempts(self, call_id: bytes, numbers: Iterable[int]) -> list[Attempt]:
         """Return the open attempts among `numbers` that belong to the call."""

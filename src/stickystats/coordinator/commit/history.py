@@ -2,15 +2,12 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
 
 from msgspec.structs import replace
 
 from stickystats.coordinator.commit.catalogue_draws import read_catalogue_draws
-from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
-from stickystats.coordinator.state.accounting.restrictions import list_draws
-from stickystats.coordinator.state.drops.settlement import create_settlement_decision
+from stickystats.coordinator.state.archive import Archive, CatalogueEntry
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Request
 from stickystats.coordinator.state.registry.schemas import (
@@ -18,15 +15,11 @@ from stickystats.coordinator.state.registry.schemas import (
     list_approved_digests,
 )
 from stickystats.protocol.messages import (
-    NO_PAYER,
     ChargedStatistics,
     DatasetOffer,
     DatasetView,
-    Decision,
-    EarlierPayer,
     HistoryPage,
     HistoryQuery,
-    NumberRanges,
     Position,
     ReleaseOrigin,
     SchemaPart,
@@ -42,8 +35,8 @@ MAX_PENDING_QUERIES_PER_SITE = 4
 MAX_PAGE_ENTRIES = 256
 MAX_PAGE_BYTES = 1 << 20  # A page ends with the entry that reaches this size.
 
-# The cursor after an entry, the entry if it concerns the site, and whose quota pays for it.
-_Entries = Iterator[tuple[int, ChargedStatistics | None, Decision]]
+# The cursor after an entry, and the entry if it concerns the site.
+_Entries = Iterator[tuple[int, ChargedStatistics | None]]
 
 
 def read_history(
@@ -51,7 +44,6 @@ def read_history(
     site: str,
     position: Position | None,
     query: HistoryQuery,
-    driver: Driver,
     signer: Signer,
 ) -> HistoryPage:
     if query.section == "view":
@@ -68,10 +60,6 @@ def read_history(
             views=views,
             offers=offers,
             rosters=tuple(filter(None, map(machine.archive.find_roster, roster_ids))),
-            closed_ranges={name: _list_closed_ranges(machine, name, driver) for name in offers},
-            superseded_attempts=tuple(
-                number for item in machine.state.requests.values() for number in item.supersedes
-            ),
         )
     if query.section == "catalogue" and query.omits_definitions:
         size = machine.state.catalogue_size
@@ -80,18 +68,18 @@ def read_history(
     entries = (
         _iterate_catalogue(machine, site, query.cursor)
         if query.section == "catalogue"
-        else _iterate_open_attempts(machine, site, query.cursor, driver)
+        else _iterate_open_decisions(machine, site, query.cursor)
     )
     charges, size_bytes, cursor, is_last = [], 0, query.cursor, True
     rosters: dict[bytes, Roster] = {}
-    for entry_count, (next_cursor, entry, decision) in enumerate(entries, 1):
+    for entry_count, (next_cursor, entry) in enumerate(entries, 1):
         cursor = next_cursor
         if entry is not None:
-            payers = signer.sign_payers(
-                site, machine.state.datasets[entry.dataset], entry, decision
-            )
-            charges.append(replace(entry, payers=payers))
-            size_bytes += sum(map(len, entry.definitions)) + len(encode(payers))
+            if entry.origin and (decision := entry.origin.decision):
+                origin = replace(entry.origin, decision=signer.sign_decision(decision))
+                entry = replace(entry, origin=origin)
+            charges.append(entry)
+            size_bytes += len(encode(entry))
             if entry.roster_id and entry.roster_id not in rosters:
                 rosters[entry.roster_id] = machine.archive.get_roster(entry.roster_id)
                 size_bytes += len(encode(rosters[entry.roster_id]))
@@ -120,97 +108,26 @@ def _create_offer(machine: CoordinatorMachine, name: str, view: DatasetView) -> 
     return DatasetOffer(dataset.unit, (), tuple(rosters), tuple(digests))
 
 
-def _list_closed_ranges(machine: CoordinatorMachine, dataset: str, driver: Driver) -> NumberRanges:
-    """Return the attempt numbers, up to the latest, under which nothing more can be published."""
-    open_numbers = sorted(
-        request.attempt
-        for request in machine.state.requests.values()
-        if request.dataset == dataset
-        and request.attempt
-        and not driver.progress.is_aborted(request)
-    )
-    bounds = pairwise([0, *open_numbers, machine.state.last_attempt + 1])
-    return tuple((low + 1, high - 1) for low, high in bounds if high - low > 1)
-
-
 def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _Entries:
+    archive = machine.archive
     for number in range(start, machine.state.catalogue_size):
-        entry = machine.archive.get_catalogue_entry(number)
-        network = machine.archive.get_network(entry.network_snapshot_id)
-        if (snapshot := network.snapshots_by_site.get(site)) is None:
-            yield number + 1, None, NO_PAYER
-        else:
-            fields = (entry.dataset, snapshot, entry.definitions)
-            origin = machine.archive.get_origin(number, entry, site)
-            ids = get_restricted_ids(entry.restrictions, site)
-            yield (
-                number + 1,
-                ChargedStatistics(
-                    *fields, origin=origin, restricted_ids=ids, roster_id=network.record.roster_id
-                ),
-                machine.archive.get_payers(number, origin),
-            )
+        entry = archive.get_catalogue_entry(number)
+        origin = archive.get_origin(number, entry, site)
+        yield number + 1, _select_statistics(archive, site, entry, origin)
 
 
-def _iterate_open_attempts(
-    machine: CoordinatorMachine, site: str, start: int, driver: Driver
-) -> _Entries:
-    requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
-    unsettled = machine.state.sites[site].unsettled_attempts
-    void_numbers = machine.state.sites[site].void_attempts
-    for number in sorted(number for number in (*requests, *unsettled) if number >= start):
-        request = requests.get(number)
-        record = request or machine.archive.get_unsettled_attempt(number)
-        dataset = unsettled[number] if request is None else request.dataset
-        network = machine.archive.get_network(record.network_snapshot_id)
-        snapshot = network.snapshots_by_site.get(site)
-        if snapshot is not None and (
-            driver.progress.may_be_committed(request, site)
-            if request
-            else number not in void_numbers
-        ):
-            fields = (dataset, snapshot, record.definitions, number)
-            ids = get_restricted_ids(record.restrictions, site)
-            entry = ChargedStatistics(*fields, restricted_ids=ids)
-            if (
-                request
-                and number in request.votes.signatures
-                and not driver.progress.is_aborted(request)
-            ):
-                # It can be published from a reply that the site sent before its rollback.
-                entry = replace(
-                    entry,
-                    origin=_create_origin(request, site),
-                    roster_id=network.record.roster_id,
-                    decision=driver.calls.create_decision(request),
-                )
-            if request is None:
-                decision = create_settlement_decision(
-                    machine.archive, machine.state.sites[site], number
-                )
-            else:
-                decision = _create_open_decision(machine, request, site)
-            yield number + 1, entry, decision
+def _iterate_open_decisions(machine: CoordinatorMachine, site: str, start: int) -> _Entries:
+    requests = {item.attempt: item for item in machine.state.requests.values() if item.is_decided}
+    for number in sorted(number for number in requests if number >= start):
+        origin = requests[number].create_origin(site)
+        yield number + 1, _select_statistics(machine.archive, site, requests[number], origin)
 
 
-def _create_open_decision(machine: CoordinatorMachine, request: Request, site: str) -> Decision:
-    """A charged draw is free, even if a rollback loses the catalogue entry that names its payer."""
-    if not request.is_decided:
-        return NO_PAYER
-    ledger = machine.admission.ledger
-    uncharged = ledger.list_uncharged_costs(
-        request, machine.archive.get_network(request.network_snapshot_id)
-    )
-    free_draws = [
-        EarlierPayer("", drawn_id, ())
-        for drawn_id in list_draws(request, (site,))
-        if drawn_id not in uncharged or site not in uncharged[drawn_id][0]
-    ]
-    decision = ledger.payers.create_decision(request)
-    return replace(decision, earlier_payers=(*free_draws, *decision.earlier_payers))
-
-
-def _create_origin(request: Request, site: str) -> ReleaseOrigin:
-    time_ms = request.votes.site_times_ms.get(site, request.votes.time_ms)
-    purpose = request.requesters[0].purpose
-    return ReleaseOrigin(request.release_id, request.attempt, time_ms, request.analyst, purpose)
+def _select_statistics(
+    archive: Archive, site: str, release: CatalogueEntry | Request, origin: ReleaseOrigin
+) -> ChargedStatistics | None:
+    network = archive.get_network(release.network_snapshot_id)
+    if (snapshot := network.snapshots_by_site.get(site)) is None:
+        return None
+    ids, roster_id = get_restricted_ids(release.restrictions, site), network.record.roster_id
+    return ChargedStatistics(release.dataset, snapshot, release.definitions, origin, ids, roster_id)

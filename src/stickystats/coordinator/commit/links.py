@@ -16,6 +16,7 @@ from stickystats.protocol.messages import (
     Position,
     SchemaRange,
     Status,
+    UnresolvedAttempt,
     encode,
 )
 
@@ -59,6 +60,7 @@ class Link:
     rollback_id: bytes = b""  # As the site reports it.
     schema_range: SchemaRange | None = None  # For the next acknowledgement.
     needs_sparse_floor: bool = False
+    unresolved_attempts: tuple[UnresolvedAttempt, ...] = ()  # For the next acknowledgement.
     checked_revocation_ids: tuple[bytes, ...] = ()  # Those reported as lost, in this term.
     position: Position | None = None  # The latest in any reply; logged when an attempt closes.
     charged: dict[str, str] = field(default_factory=dict)  # By dataset, as the site reports.
@@ -126,7 +128,7 @@ class Link:
         self.event_number = status.event_number
         self.schema_range, self.needs_sparse_floor = status.schema_range, status.needs_sparse_floor
         self.charged, self.last_attempt = status.charged, status.last_attempt
-        self.rollback_id = status.rollback_id
+        self.rollback_id, self.unresolved_attempts = status.rollback_id, status.unresolved_attempts
         self.fence_id = status.log_position.fence_id if status.log_position else b""
         self.log_sequence = status.log_position.sequence if status.log_position else 0
         self.last_cancellation_ids = status.last_cancellation_ids or {}
@@ -153,7 +155,9 @@ class Link:
         )
         is_aligned = self.get_status_delay_ms(self.last_status_ms) in ALIGNED_STATUS_DELAYS_MS
         has_content = acknowledgement.offers is not None or acknowledgement.schema_part is not None
-        is_new = previous != self.last_acknowledgement or has_content
+        is_new = (
+            previous != self.last_acknowledgement or has_content or bool(acknowledgement.outcomes)
+        )
         return is_new or not is_aligned
 
     def record_position(self, position: Position) -> None:

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from stickystats.coordinator.commit.attempts import Attempt
 from stickystats.coordinator.state.commands import (
     AnyEntry,
+    AttemptEnd,
     CloseBatch,
     ContinueSweeps,
     Publish,
     RecordVotes,
-    Refuse,
     SaveDocumentPart,
 )
 from stickystats.coordinator.state.model import select_later_dates
@@ -59,10 +59,8 @@ class Publisher:
         else:
             self.log_outcomes(entries, positions)
 
-    def log_outcomes(
-        self, entries: Iterable[Publish | Refuse], positions: dict[str, Position]
-    ) -> None:
-        small_entries: list[Publish | Refuse] = []
+    def log_outcomes(self, entries: Iterable[AttemptEnd], positions: dict[str, Position]) -> None:
+        small_entries: list[AttemptEnd] = []
         for entry in entries:
             if isinstance(entry, Publish) and len(entry.document) > MAX_PUBLISHED_BYTES:
                 self._documents.append(replace(entry, positions=positions))
@@ -82,7 +80,8 @@ class Publisher:
         )
         time_ms = self.get_time_ms()
         later_times_ms = select_later_dates(site_times_ms, time_ms)
-        self._propose(RecordVotes(attempts[0].call_id, time_ms, positions, votes, later_times_ms))
+        call_id, log_sequence = attempts[0].call_id, attempts[0].log_sequence
+        self._propose(RecordVotes(call_id, log_sequence, time_ms, positions, votes, later_times_ms))
 
     def log_sweep_step(self) -> None:
         self._propose(ContinueSweeps())

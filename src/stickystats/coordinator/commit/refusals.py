@@ -3,7 +3,7 @@
 from stickystats.coordinator.commit.attempts import (
     Attempt,
 )
-from stickystats.coordinator.state.commands import Refuse
+from stickystats.coordinator.state.commands import CloseUnpublished, Refuse
 from stickystats.coordinator.state.model import describe_sites
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Refusal
@@ -37,13 +37,13 @@ def combine_refusals(refusals: dict[str, Refusal]) -> Refusal:
     return Refusal(code, describe_sites(details), tuple(causes))
 
 
-def create_refusal(attempt: Attempt, refusing_sites: RefusingSites) -> Refuse:
+def create_refusal(attempt: Attempt, refusing_sites: RefusingSites) -> Refuse | CloseUnpublished:
     request = attempt.request
+    if request.is_decided:
+        return CloseUnpublished(request.release_id, request.attempt, {})
     if request.withdrawal:
-        charged_sites = tuple(sorted(attempt.charged_sites))
-        return Refuse(request.release_id, request.attempt, {}, request.withdrawal, charged_sites)
+        return Refuse(request.release_id, request.attempt, {}, request.withdrawal)
     refusal = combine_refusals(attempt.refusals)
     if refusal.code != "unavailable":
         refusing_sites[request.dataset, request.analyst] = frozenset(refusal.sites)
-    outcome = (refusal, tuple(sorted(attempt.charged_sites)), attempt.are_predecessors_void)
-    return Refuse(request.release_id, request.attempt, {}, *outcome, is_requester_refusal(refusal))
+    return Refuse(request.release_id, request.attempt, {}, refusal, is_requester_refusal(refusal))

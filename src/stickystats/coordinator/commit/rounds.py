@@ -133,15 +133,6 @@ class Caller:
             attempt.call_id = call_id
         return call_round
 
-    def send_once(self, body: CallBody, link: Link) -> None:
-        """Send a call that belongs to no round."""
-        if link.peer is not None and self._omit_suspended_links([link]):
-            encoded = messages.encode_body(body)
-            call = messages.Call(
-                self._get_position(link), next(self._call_ids), 1, encoded, self._get_log_position()
-            )
-            self._outbox.add_call(link, call, 1)
-
     def accepts_relayed_reply(self, link: Link, reply: messages.Reply) -> bool:
         """Return whether the reply is from a leader that has led the site since before the call.
 

@@ -8,43 +8,20 @@ journal/signing-key.md for why such a network cannot adopt another key.
 
 import hashlib
 import hmac
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 from msgspec.structs import astuple, replace
 
 from stickystats.coordinator.state.commands import CreateAnalyst, GenesisItem, GenesisSecret
-from stickystats.coordinator.state.model import Dataset
 from stickystats.protocol.messages import (
     SHORT_DIGEST_BYTES,
     Cancellation,
-    ChargedStatistics,
-    Decision,
+    DecisionRecord,
     LogPosition,
-    SignedPayer,
-    SignedPayers,
+    StoredDecision,
     encode,
 )
-from stickystats.protocol.repair_messages import CommitRecord
-from stickystats.query.identity import get_draw_id, hash_fields, list_drawn_ids
-from stickystats.query.statistics.codec import decode_without_filter
-
-
-class _PricedDraw(NamedTuple):
-    site: str
-    statistic_id: bytes  # As drawn; see `Restriction`.
-    draw_id: bytes
-    cost: str  # A restricted `statistic_id` does not determine it.
-
-
-def _iterate_draws(
-    site: str, dataset: Dataset, entry: ChargedStatistics | CommitRecord
-) -> Iterator[_PricedDraw]:
-    drawn_ids = list_drawn_ids(entry.definitions, entry.restricted_ids)
-    for definition, drawn_id in zip(entry.definitions, drawn_ids, strict=True):
-        draw_id = get_draw_id(dataset.lineage, entry.snapshot, drawn_id)
-        cost = decode_without_filter(definition).cost.convert(dataset.unit)
-        yield _PricedDraw(site, drawn_id, draw_id, str(cost))
+from stickystats.query.identity import hash_fields
 
 
 class Signer:
@@ -59,13 +36,18 @@ class Signer:
     def is_position_authentic(self, position: LogPosition) -> bool:
         return hmac.compare_digest(position.signature, self.sign_position(position).signature)
 
-    def sign_decision(self, attempt: int, release_id: bytes, decision: Decision) -> Decision:
-        signature = self._sign_fields("decision", attempt, release_id, *astuple(decision)[:-1])
+    def sign_decision(self, decision: DecisionRecord) -> DecisionRecord:
+        signature = self._sign_fields("decision record", *astuple(decision)[:-1])
         return replace(decision, signature=signature)
 
-    def is_decision_authentic(self, attempt: int, release_id: bytes, decision: Decision) -> bool:
-        expected = self.sign_decision(attempt, release_id, decision)
-        return hmac.compare_digest(decision.signature, expected.signature)
+    def is_decision_authentic(self, decision: DecisionRecord) -> bool:
+        return hmac.compare_digest(decision.signature, self.sign_decision(decision).signature)
+
+    def is_stored_decision_authentic(
+        self, attempt: int, release_id: bytes, decision: StoredDecision
+    ) -> bool:
+        expected = self._sign_fields("decision", attempt, release_id, *astuple(decision)[:-1])
+        return hmac.compare_digest(decision.signature, expected)
 
     def sign_cancellation(self, cancellation: Cancellation) -> Cancellation:
         signature = self._sign_fields("cancellation", *astuple(cancellation)[:-1])
@@ -74,27 +56,6 @@ class Signer:
     def is_cancellation_authentic(self, cancellation: Cancellation) -> bool:
         expected = self.sign_cancellation(cancellation)
         return hmac.compare_digest(cancellation.signature, expected.signature)
-
-    def sign_payers(
-        self, site: str, dataset: Dataset, entry: ChargedStatistics, decision: Decision
-    ) -> SignedPayers:
-        """An empty `analyst` marks a draw as free, unless `decision` lacks its own payer too."""
-        return {
-            draw.draw_id: SignedPayer(analyst, self._sign_fields("payer", *draw, analyst))
-            for draw in _iterate_draws(site, dataset, entry)
-            if (analyst := decision.get_payer(site, draw.statistic_id)) or decision.payer
-        }
-
-    def verify_payers(self, site: str, dataset: Dataset, record: CommitRecord) -> dict[bytes, str]:
-        """Return the authentic payers by drawn statistic id. `record.definitions` must be valid."""
-        return {
-            draw.statistic_id: payer.analyst
-            for draw in (_iterate_draws(site, dataset, record) if record.payers else ())
-            if (payer := record.payers.get(draw.draw_id))
-            and hmac.compare_digest(
-                payer.signature, self._sign_fields("payer", *draw, payer.analyst)
-            )
-        }
 
     def _sign_fields(self, *fields: object) -> bytes:
         message = encode(fields)

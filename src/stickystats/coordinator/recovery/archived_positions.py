@@ -29,15 +29,11 @@ def advance_archived_positions(state: CoordinatorState) -> None:
 
 
 def _has_open_attempt(state: CoordinatorState, last_attempt: int) -> bool:
-    return any(
-        0 < number <= last_attempt
-        for request in state.requests.values()
-        for number in (request.attempt, *request.supersedes)
-    )
+    return any(0 < request.attempt <= last_attempt for request in state.requests.values())
 
 
 def _has_site_history(state: CoordinatorState, name: str) -> bool:
     """Return whether each commit of the site is in the archive, or belongs to an open request."""
     site = state.sites[name]
     is_awaited = state.needs_report(name) or state.needs_repair(name) or name in state.awaited_sites
-    return bool(site.authority) and not (is_awaited or site.unsettled_attempts)
+    return bool(site.authority) and not is_awaited

@@ -12,7 +12,6 @@ They also do for the `skipped_sites` of a `ConfirmSites`, since the operator can
 
 from collections.abc import Callable
 
-from stickystats.coordinator.state.archive import Archive
 from stickystats.coordinator.state.commands import RecordColdStart
 from stickystats.coordinator.state.model import ColdStart, CoordinatorState
 from stickystats.protocol.roster import Roster
@@ -27,16 +26,6 @@ def record_cold_start(state: CoordinatorState, entry: RecordColdStart) -> None:
     state.cold_start.cold_start_id = entry.cold_start_id
     state.cold_start.unchecked_sites, state.skipped_sites = list(state.sites), []
     state.analyst_sessions.clear()  # Sites keep no sign-outs, which lost entries may have held.
-
-
-def reopen_attempts(state: CoordinatorState, archive: Archive) -> None:
-    """Record the open attempts now: a drop can end them before any site reveals a rollback.
-
-    Of the earlier records, a repair still needs only those of attempts that a drop has ended.
-    """
-    numbers = filter(archive.has_unsettled_attempt, state.reopened_attempts)
-    state.reopened_attempts = dict.fromkeys(numbers)
-    state.record_reopened_attempts()
 
 
 def count_unchecked_sites(state: CoordinatorState) -> int:

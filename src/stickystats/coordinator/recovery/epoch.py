@@ -1,17 +1,16 @@
 """A rollback starts a fenced epoch.
 
 1. A restore, a quorum override or a site's lost `LogPosition` starts it, and closes every dataset.
-   A closed dataset admits no request, and its open requests neither start nor end.
-2. Each site logs the new fence, and ignores all earlier calls from then on. It then reports the
-   signed decisions of its commits. An open attempt with such a proof is decided.
-3. Once every member has reported and been repaired, or has been dropped, a sweep withdraws the
-   undecided requests, and the dataset opens. The decided attempts finish as after a failover.
+   A closed dataset admits no request, decides no attempt, and answers no question about one.
+2. Each site logs the new fence, and ignores all earlier calls from then on. It aborts nothing. The
+   repair then copies the decisions of its commits.
+3. Once every member has been repaired or dropped, a sweep applies those decisions, withdraws the
+   undecided requests, and opens the dataset. The decided attempts finish as after a failover.
 """
 
+from stickystats.coordinator.recovery.decisions import apply_staged_decisions
 from stickystats.coordinator.recovery.positions import LogPositions
-from stickystats.coordinator.recovery.repair.entries import start_repair
-from stickystats.coordinator.state.accounting.budgets import SiteAmounts
-from stickystats.coordinator.state.commands import ConfirmSite
+from stickystats.coordinator.state.commands import ConfirmSite, FinishRepair
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Sweep
 from stickystats.coordinator.state.registry.sites import await_invited_sites
@@ -43,41 +42,22 @@ def start_epoch(state: CoordinatorState, positions: LogPositions, site_epoch: in
 
 
 def close_datasets(state: CoordinatorState, site_epoch: int = 0) -> None:
-    start_repair(state)
+    if not any(map(state.needs_repair, state.sites)):
+        state.are_lost_commits_signed = True
+    state.repaired_sites = []
     state.epoch = max(state.epoch, site_epoch) + 1
     state.outdated_sites = list(state.sites)
-    state.record_reopened_attempts()
     for dataset in state.datasets.values():
         dataset.epoch_sweep = Sweep(0, 0)
 
 
-def release_quota_reservations(machine: CoordinatorMachine) -> None:
-    """Lost entries can have ended any open attempt, and the repair copies their charges.
-
-    No request is admitted until the sweep, which reserves what the decided ones can still cost.
-    """
-    for request in machine.state.requests.values():
-        if request.attempt:
-            machine.admission.ledger.quotas.replace_reservation(request, SiteAmounts((), 0, {}))
-
-
 def confirm_epoch(machine: CoordinatorMachine, entry: ConfirmSite) -> None:
-    state, admission = machine.state, machine.admission
+    state = machine.state
     if entry.site not in state.outdated_sites or entry.event_number is None:
         return
     if entry.event_number > state.sites[entry.site].event_number:
         return
     state.outdated_sites.remove(entry.site)
-    for release_id, attempt, earlier_payers in entry.proved_attempts:
-        request = state.requests.get(release_id)
-        if (
-            request
-            and request.attempt == attempt
-            and not (request.is_decided or request.withdrawal)
-        ):
-            request.votes.earlier_payers = earlier_payers
-            admission.queue.record_decision(request)
-            admission.ledger.payers.add_request(request)
 
 
 def list_opening_datasets(machine: CoordinatorMachine) -> list[str]:
@@ -85,26 +65,31 @@ def list_opening_datasets(machine: CoordinatorMachine) -> list[str]:
     return [
         name
         for name, dataset in machine.state.datasets.items()
-        if not dataset.is_open
-        and dataset.supersession_sweep is None
-        and not machine.registry.list_outdated_sites(name)
+        if not dataset.is_open and not machine.registry.list_outdated_sites(name)
     ]
 
 
-def continue_epoch_sweeps(machine: CoordinatorMachine, *, only_new: bool) -> None:
-    """`only_new` is as in `Admission.continue_sweeps`."""
+def continue_epoch_sweeps(machine: CoordinatorMachine) -> None:
+    admission = machine.admission
     for name in list_opening_datasets(machine):
         dataset = machine.state.datasets[name]
-        if (sweep := dataset.epoch_sweep) is None or (only_new and sweep.next_sequence):
+        if (sweep := dataset.epoch_sweep) is None or apply_staged_decisions(machine, name):
             continue
         sweep.last_sequence = machine.state.last_request_sequence
-        for request in machine.admission.queue.advance_sweep(sweep, name, only_waiting=False):
+        for request in admission.queue.advance_sweep(sweep, name, only_waiting=False):
             if not request.is_decided:
-                machine.admission.cancellations.apply_recovered_cancellations(request)
-                machine.admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
-            elif request.attempt:
-                ledger = machine.admission.ledger
-                ledger.quotas.replace_reservation(request, ledger.get_demand(request).quota)
+                admission.cancellations.apply_recovered_cancellations(request)
+            if not (admission.drops.end_request(request) or request.is_decided):
+                admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
         if sweep.is_finished:
             dataset.epoch_sweep = None
-            machine.admission.gate.record_lost_roster(name)
+            admission.gate.record_lost_roster(name)
+
+
+def finish_repair(state: CoordinatorState, command: FinishRepair) -> None:
+    if command.epoch == state.epoch:
+        state.repaired_sites = sorted({*state.repaired_sites, *command.sites})
+        awaited_sites = set(state.awaited_sites).difference(command.sites)
+        state.awaited_sites = sorted(awaited_sites.union(command.awaited_sites))
+        failures = state.repair_failures | dict(command.failures)
+        state.repair_failures = {site: cause for site, cause in failures.items() if cause}

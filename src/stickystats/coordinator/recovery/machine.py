@@ -3,15 +3,9 @@
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.recovery import cold_start, epoch, suspension
 from stickystats.coordinator.recovery.archived_positions import advance_archived_positions
+from stickystats.coordinator.recovery.decisions import copy_decisions
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair.cancellations import recover_cancellations
-from stickystats.coordinator.recovery.repair.entries import (
-    copy_releases,
-    finish_repair,
-    record_denied_commits,
-    record_lost_commits,
-    request_repair,
-)
 from stickystats.coordinator.recovery.repair.registry import (
     apply_registry_command,
     check_new_columns,
@@ -48,22 +42,19 @@ class RecoveryMachine(CoordinatorMachine):
 
     def _continue_sweeps(self, *, only_new: bool) -> None:
         super()._continue_sweeps(only_new=only_new)
-        epoch.continue_epoch_sweeps(self, only_new=only_new)
+        if not only_new:
+            epoch.continue_epoch_sweeps(self)
 
     def _apply_entry(self, entry: commands.AnyEntry) -> None:
         state = self.state
         unchecked_count = cold_start.count_unchecked_sites(state)
-        had_cold_start, previous_epoch = state.cold_start is not None, state.epoch
+        had_cold_start = state.cold_start is not None
         match entry:
             case commands.StartIncarnation():
                 self._start_incarnation(entry)
             case commands.RecordColdStart():
                 cold_start.record_cold_start(state, entry)
                 self.positions.start_fence(entry.cold_start_id)
-                cold_start.reopen_attempts(state, self.archive)
-            case commands.SettleAttempts():
-                request_repair(state, entry)
-                super()._apply_entry(entry)
             case commands.CloseBatch():
                 super()._apply_entry(entry)
                 advance_archived_positions(state)
@@ -75,9 +66,7 @@ class RecoveryMachine(CoordinatorMachine):
                 self._confirm_site(entry)
             case _:
                 super()._apply_entry(entry)
-        if state.epoch != previous_epoch:
-            epoch.release_quota_reservations(self)
-        state.log_sequence += True
+        state.log_sequence += 1
         cold_start.update_cold_start(state, self.archive.get_roster)
         has_cold_start_ended = had_cold_start and state.cold_start is None
         if has_cold_start_ended or cold_start.count_unchecked_sites(state) < unchecked_count:
@@ -95,17 +84,12 @@ class RecoveryMachine(CoordinatorMachine):
                 self._refresh_datasets()
             case commands.RecordNetworks():
                 record_networks(self, command)
-            case commands.CopyReleases():
-                copy_releases(self, command)
-                self._activate_held_rosters()
+            case commands.CopyDecisions():
+                copy_decisions(self, command)
             case commands.RecoverCancellations():
                 recover_cancellations(self, command)
-            case commands.RecordLostCommits():
-                record_lost_commits(self, command)
-            case commands.RecordDeniedCommits():
-                record_denied_commits(self, command)
             case commands.FinishRepair():
-                finish_repair(self.state, command)
+                epoch.finish_repair(self.state, command)
                 self._retry_after_report()
             case commands.RemoveSite():
                 super()._run_command(command)

@@ -30,6 +30,7 @@ class LogPositions:
         self._records.put(SEGMENT_PREFIX + state.log_chain_hash, last_sequence)
         chain_hash = hash_fields("log segment", state.log_chain_hash, last_sequence, nonce)
         state.log_chain_hash = chain_hash[:SHORT_DIGEST_BYTES]
+        state.min_vote_sequence = state.log_sequence + 1
         state.fence_id = state.fence_id or state.log_chain_hash
 
     def start_fence(self, nonce: bytes = b"") -> None:

@@ -72,22 +72,15 @@ class SiteChecks:
 
     def confirm_site(self, link: Link, status: Status, now_ms: float) -> None:
         """Log the report that a cold start or an epoch awaits, once the site is fenced."""
-        state, position, proofs = self._state, status.log_position, status.commit_proofs
-        if proofs is None or position is None or position.fence_id != state.fence_id:
+        state, position = self._state, status.log_position
+        if not status.is_report or position is None or position.fence_id != state.fence_id:
             return
         has_view = status.is_position_checked and link.name in state.outdated_sites
         if not has_view and not state.may_reveal_rollback(link.name):
             return
-        proved_attempts = tuple(
-            (request.release_id, request.attempt, decision.earlier_payers)
-            for request in (state.requests.values() if has_view and proofs else ())
-            if not request.is_decided
-            and (decision := proofs.get(request.attempt))
-            and self._signer.is_decision_authentic(request.attempt, request.release_id, decision)
-        )
         reported_ids = status.lost_revocation_ids
         lost_ids = select_lost_ids(state, reported_ids) if reported_ids else ()
         event_number = status.event_number if has_view else None
-        entry = ConfirmSite(state.fence_id, link.name, lost_ids, event_number, proved_attempts)
+        entry = ConfirmSite(state.fence_id, link.name, lost_ids, event_number)
         if link.take_log_credit(len(encode(entry)), now_ms):
             self._propose(entry)

@@ -11,7 +11,6 @@ from stickystats.coordinator.state.registry.sites import await_invited_sites, re
 
 def record_rollback(state: CoordinatorState) -> None:
     """Disable the credentials that the lost entries may have revoked."""
-    state.record_reopened_attempts()
     state.rollback = Rollback(last_attempt=state.last_attempt)
     for analyst in state.analysts.values():
         analyst.is_token_suspended = True

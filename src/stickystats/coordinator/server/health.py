@@ -85,12 +85,6 @@ class CoordinatorHealth:
                 f"the coordinator's ledger of {name} lacks charges that {site} has made; "
                 "`stickystats network repair` adds them"
             )
-        for name, dataset in state.datasets.items():
-            if dataset.is_draining:
-                yield (
-                    f"the roster change of {name!r} waits for decided releases that need a dropped "
-                    "site; `stickystats network roster` lists them"
-                )
         yield from coordinator.repairs.list_problems()
         for site, record in state.sites.items():
             link = coordinator.get_link(site)
@@ -108,9 +102,7 @@ class CoordinatorHealth:
             (site, name): reports[site, name]
             for name, dataset in state.datasets.items()
             for site, account in dataset.accounts.items()
-            if reports.get((site, name), 0) > account.charged + account.reserved
-            # A drop ends the site's reservations, and only the settlement records its charges.
-            and name not in state.sites[site].unsettled_attempts.values()
+            if reports.get((site, name), 0) > account.charged
         }
 
     def list_samples(self) -> Iterator[Sample]:

@@ -1,5 +1,6 @@
 """The coordinator's unbounded history, as typed views of its replicated records."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -9,8 +10,6 @@ from msgspec.structs import astuple
 from stickystats.consensus.interface import Records
 from stickystats.protocol.messages import (
     Cancellation,
-    Decision,
-    EarlierPayer,
     Message,
     NetworkSnapshot,
     Refusal,
@@ -33,14 +32,13 @@ _NETWORK, _RELEASE, _ROSTER, _DOCUMENT_PART = b"n", b"i", b"r", b"p"
 _LATEST_RELEASE, _POOLED_THRESHOLDS = b"l", b"t"
 RELEASE_PREFIX = _RELEASE
 LIBRARY_PREFIX = b"L"  # See `registry.library`.
-_UNSETTLED, _QUOTA_CHARGES, _ORIGIN = b"u", b"q", b"O"
+_QUOTA_CHARGES, _ORIGIN, _SOURCE = b"q", b"O", b"Y"
 _CHARGE_BITMAPS, _SNAPSHOT_INDEX, _INHERITED_CONTEXTS, _RELEASED_KEYS = b"B", b"X", b"C", b"K"
-_ADMISSION_ORDER, _DEFERRED_QUOTA, _RECOVERABLE_KEYS = b"A", b"Q", b"G"
-_RECOVERED_NETWORKS, _SUPERSEDED_PIN = b"N", b"w"
+_ADMISSION_ORDER, _RECOVERABLE_KEYS, _SUPERSEDED_PIN = b"A", b"G", b"w"
 _EQUAL_ROSTERS, _ROSTER_SIZES, _MIXED_COUNTS = b"E", b"M", b"m"
-_ABORTED_KEYS, _CANCELLATION, _CANCELLED_ATTEMPT = b"F", b"x", b"V"
-_SOURCE, _PAYERS = b"Y", b"P"
-_REOPENED_PAYER, _ABANDONED = b"H", b"U"
+_ABORTED_KEYS, _CANCELLATION = b"F", b"x"
+_UNPUBLISHED_DECISION, _AWAITED_DOCUMENT = b"J", b"j"
+# Archives of released versions also have records under H, N, P, Q, U, V and u.
 _ANSWERS, _CATALOGUE_DIGEST = b"a", b"D"
 _POOLED_SUFFIX = b"p"
 _ABORTED_MARKER = b"\x02"
@@ -76,6 +74,8 @@ class Saved(Message, frozen=True, tag=1):
 
 
 class Redirect(Message, frozen=True, tag=2):
+    """Up to version 0.8.0, a drop continued a decided request under this other id."""
+
     release_id: bytes
     # The other fields are set if the request was canonicalized again; see `redirects`.
     source_digests: tuple[bytes, ...] = ()  # The targets answer only these sources.
@@ -91,8 +91,7 @@ class RefusedRelease(Message, frozen=True, tag=3):
     personal_refusals: dict[str, Refusal] = msgspec.field(default_factory=dict)  # By analyst.
     requesters: tuple[str, ...] = ()  # Of this and earlier refusals. Empty before version 0.8.0.
     dataset: str = ""  # Set together with `requesters`.
-    # Lost entries requested it again, and can have published it. The id then counts as unknown.
-    has_lost_commit: bool = False
+    has_lost_commit: bool = False  # Version 0.8.0 stored it. Nothing reads it.
 
     @property
     def is_retryable(self) -> bool:
@@ -101,15 +100,21 @@ class RefusedRelease(Message, frozen=True, tag=3):
         return any(refusal.code == "unavailable" for refusal in refusals)
 
 
-ClosedRelease = Saved | Redirect | RefusedRelease
+class Unpublished(Message, frozen=True, tag=4):
+    """Decided and charged, and closed without a document; see `admission.unpublished`."""
+
+    number: int  # Of the catalogue entry with its charges.
+    dropped_sites: tuple[str, ...]  # Empty unless their drop closed it, and it was never published.
+    retry_network_id: bytes | None  # Has the same snapshots at the sites that stayed.
+    vote_signatures: bytes
+    key_groups: tuple[int, ...]
 
 
-def is_outcome_unknown(release: ClosedRelease | None) -> bool:
-    return release is None or (isinstance(release, RefusedRelease) and release.has_lost_commit)
+ClosedRelease = Saved | Redirect | RefusedRelease | Unpublished
 
 
 class CatalogueEntry(Message, frozen=True):
-    """A saved release; or, with no `release_id`, charges that some sites kept for a refused one."""
+    """A saved release; or, with no `release_id`, charges that have no document."""
 
     release_id: bytes | None
     dataset: str
@@ -132,21 +137,11 @@ class IdempotencyRecord(Message, frozen=True):
     key_group: int = 0  # Shared by the keys of one open request, whose refusal releases them all.
 
 
-class UnsettledAttempt(Message, frozen=True):
-    """A superseded attempt, which a dropped site may have committed."""
-
-    network_snapshot_id: bytes
-    definitions: tuple[bytes, ...]
-    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
-    restrictions: tuple[Restriction, ...] = ()
-    payer: str = ""  # The analyst whose quota a settled commit costs, if any.
-    earlier_payers: tuple[EarlierPayer, ...] = ()
-
-
 _decode_network = msgspec.msgpack.Decoder(NetworkRecord).decode
 _decode_release = msgspec.msgpack.Decoder(ClosedRelease).decode
 _decode_catalogue_entry = msgspec.msgpack.Decoder(CatalogueEntry).decode
 _decode_idempotency = msgspec.msgpack.Decoder(IdempotencyRecord).decode
+_decode_origin = msgspec.msgpack.Decoder(ReleaseOrigin).decode
 _decode_bitmaps = msgspec.msgpack.Decoder(dict[str, bytes]).decode
 
 
@@ -311,20 +306,8 @@ class Archive:
                 return release
         return None
 
-    def put_release(self, release_id: bytes, release: Saved) -> None:
+    def put_release(self, release_id: bytes, release: Saved | RefusedRelease | Unpublished) -> None:
         self._records.put(_RELEASE + release_id, encode(release))
-
-    def put_redirect(self, release_id: bytes, redirect: Redirect) -> None:
-        plain = (Redirect.__struct_config__.tag, redirect.release_id)  # As earlier versions wrote.
-        is_plain = not redirect.source_digests and not redirect.network_snapshot_id
-        self._records.put(_RELEASE + release_id, encode(plain if is_plain else redirect))
-
-    def put_refusal(self, release_id: bytes, release: RefusedRelease) -> None:
-        fields = _omit_empty_end(*astuple(release.refusal))
-        head = (RefusedRelease.__struct_config__.tag, fields, release.personal_refusals)
-        tail = (release.requesters, release.dataset, *([True] if release.has_lost_commit else []))
-        record = (*head, *tail) if any(tail) else _omit_empty_end(*head)
-        self._records.put(_RELEASE + release_id, encode(record))
 
     def list_refused_requesters(self, release_id: bytes) -> tuple[str, ...]:
         """A refusal's record stays while a later request for the release is open."""
@@ -353,23 +336,24 @@ class Archive:
         """Return the origin of catalogue entry `number`. Versions up to 0.5.0 recorded none."""
         key = _ORIGIN + number.to_bytes(8)
         record = self._records.get(key + site.encode()) or self._records.get(key)
-        origin = (
-            msgspec.msgpack.decode(record, type=ReleaseOrigin) if record else ReleaseOrigin(b"")
-        )
-        return msgspec.structs.replace(origin, release_id=entry.release_id or b"")
+        origin: ReleaseOrigin = _decode_origin(record) if record else ReleaseOrigin(b"")
+        return msgspec.structs.replace(origin, release_id=entry.release_id or origin.release_id)
+
+    def read_origin(self, number: int) -> ReleaseOrigin:
+        return self.get_origin(number, self.get_catalogue_entry(number), "")
+
+    def read_site_times(self, number: int) -> dict[str, int]:
+        """Return `ReleaseOrigin.time_ms` by site, where it differs from the common one."""
+        prefix = _ORIGIN + number.to_bytes(8)
+        return {
+            key.removeprefix(prefix).decode(): _decode_origin(record).time_ms
+            for key, record in self._records.scan(prefix)
+            if key != prefix
+        }
 
     def put_origin(self, number: int, origin: ReleaseOrigin, site: str = "") -> None:
         """An origin with a `site` replaces the common one for that site."""
         self._records.put(_ORIGIN + number.to_bytes(8) + site.encode(), encode(origin))
-
-    def get_payers(self, number: int, origin: ReleaseOrigin) -> Decision:
-        """Return whose quota has paid for catalogue entry `number`, which has `origin`."""
-        if record := self._records.get(_PAYERS + number.to_bytes(8)):
-            return msgspec.msgpack.decode(record, type=Decision)
-        return Decision(origin.analyst if origin.release_id else "")
-
-    def put_payers(self, number: int, decision: Decision) -> None:
-        self._records.put(_PAYERS + number.to_bytes(8), encode(decision))
 
     def get_source(self, number: int) -> bytes:
         """Return an `Admit.source` of catalogue entry `number`, or b"" if none is stored."""
@@ -447,9 +431,6 @@ class Archive:
     def get_superseded_pin(self, release_id: bytes) -> bytes | None:
         """Return the pin from before a drop that gave the release a later schema's snapshot."""
         return self._records.get(_SUPERSEDED_PIN + release_id)
-
-    def put_superseded_pin(self, release_id: bytes, network_id: bytes) -> None:
-        self._records.put(_SUPERSEDED_PIN + release_id, network_id)
 
     def list_inherited_pricings(self, identifier: bytes) -> list[tuple[int, int]]:
         """Return each site count and `max_colluding` from which a pooled release kept its costs.
@@ -529,17 +510,8 @@ class Archive:
     def has_cancellation(self, cancellation_id: bytes) -> bool:
         return self._records.get(_CANCELLATION + cancellation_id) is not None
 
-    def get_last_cancelled_attempt(self, release_id: bytes, analyst: str) -> int:
-        """Return the highest `Cancellation.last_attempt` of `analyst` for the release, or 0."""
-        record = self._records.get(_CANCELLED_ATTEMPT + release_id + analyst.encode())
-        return int.from_bytes(record or b"")
-
     def put_cancellation(self, cancellation: Cancellation) -> None:
         self._records.put(_CANCELLATION + cancellation.cancellation_id, b"")
-        release_id, analyst = cancellation.release_id, cancellation.analyst
-        previous_number = self.get_last_cancelled_attempt(release_id, analyst)
-        number = max(previous_number, cancellation.last_attempt)
-        self._records.put(_CANCELLED_ATTEMPT + release_id + analyst.encode(), number.to_bytes(8))
 
     def add_recoverable_key_groups(self, release_id: bytes, key_groups: list[int]) -> None:
         """Record released `key_groups` for `rebind_key_groups`."""
@@ -553,25 +525,24 @@ class Archive:
         for start in range(0, len(encoded), 8):
             self._records.put(_RELEASED_KEYS + encoded[start : start + 8], marker)
 
-    def has_unsettled_attempt(self, number: int) -> bool:
-        return self._records.get(_UNSETTLED + number.to_bytes(8)) is not None
+    def find_unpublished_decision(self, attempt: int, release_id: bytes) -> int | None:
+        """Return the number of the catalogue entry, if the attempt was closed as unpublished."""
+        record = self._records.get(_UNPUBLISHED_DECISION + attempt.to_bytes(8) + release_id)
+        return None if record is None else int.from_bytes(record)
 
-    def get_unsettled_attempt(self, number: int) -> UnsettledAttempt:
-        record = self._read_record(_UNSETTLED + number.to_bytes(8))
-        return msgspec.msgpack.decode(record, type=UnsettledAttempt)
+    def put_unpublished_decision(self, attempt: int, release_id: bytes, number: int) -> None:
+        key = _UNPUBLISHED_DECISION + attempt.to_bytes(8) + release_id
+        self._records.put(key, number.to_bytes(8))
 
-    def put_unsettled_attempt(self, number: int, attempt: UnsettledAttempt) -> None:
-        """The first record stays: a later successor lacks the sites that were dropped first."""
-        if self._records.get(key := _UNSETTLED + number.to_bytes(8)) is None:
-            fields = astuple(attempt) if attempt.payer else astuple(attempt)[:-2]
-            self._records.put(key, encode(_omit_empty_end(*fields)))
+    def put_awaited_document(self, roster_id: bytes, number: int, release_id: bytes) -> None:
+        """An empty `release_id` removes catalogue entry `number` from the roster's index."""
+        self._records.put(_AWAITED_DOCUMENT + roster_id + number.to_bytes(8), release_id)
 
-    def is_attempt_abandoned(self, number: int) -> bool:
-        return self._records.get(_ABANDONED + number.to_bytes(8)) is not None
-
-    def put_abandoned_attempt(self, number: int) -> None:
-        """It outlasts the settlement: a site's rollback can turn a refund into a commit."""
-        self._records.put(_ABANDONED + number.to_bytes(8), _ABORTED_MARKER)
+    def scan_awaited_documents(self, roster_id: bytes, start: int) -> Iterator[tuple[int, bytes]]:
+        """Yield each catalogue number from `start` on, with its release id."""
+        for key, release_id in self._records.scan(_AWAITED_DOCUMENT + roster_id, start.to_bytes(8)):
+            if release_id:
+                yield int.from_bytes(key[-8:]), release_id
 
     def _read_record(self, key: bytes) -> bytes:
         record = self._records.get(key)

@@ -9,13 +9,11 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.library import ItemKind
 from stickystats.protocol.messages import (
     Cancellation,
-    Decision,
-    EarlierPayer,
+    DecisionRecord,
     LogPosition,
     Message,
     Position,
     Refusal,
-    ReleaseOrigin,
     Restriction,
     SiteEvent,
     UsedNetwork,
@@ -57,7 +55,7 @@ class Admit(Message, frozen=True, tag=1):
     # The schemas that `restricted_ids` were computed for. `None` if no schema needs that.
     older_schema_digests: tuple[bytes, ...] | None = None
     site_event_count: int | None = None  # Likewise; see `PooledMechanisms.may_miss_release`.
-    source_digest: bytes = b""  # Of the body; see `drops.redirects`.
+    source_digest: bytes = b""  # Of the body; see `redirects`.
     protocol_version: int = MIN_PROTOCOL_VERSION  # The earliest that can evaluate `definitions`.
     # Set without a pin, or if the API selected `network_snapshot_id` as an equivalent of one: the
     # dataset's current network snapshot at that time. See `registry.returning_rosters`.
@@ -274,27 +272,6 @@ class ChangeRoster(Message, frozen=True, tag=23):
     discards_proposal: bool = False
 
 
-class AbandonReleases(Message, frozen=True, tag=25):
-    """Activate the approved roster, unless a release other than `release_ids` holds it too."""
-
-    dataset: str
-    roster_id: bytes
-    release_ids: tuple[bytes, ...]
-
-
-class RecordSiteCharges(Message, frozen=True, tag=16):
-    """Charges that `site` has made on its own `snapshot`, and that a rollback lost here."""
-
-    site: str
-    dataset: str
-    snapshot: str
-    definitions: tuple[bytes, ...]
-    costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
-    position: Position
-    origin: ReleaseOrigin | None = None  # The date of the commit, and the analyst who pays.
-    restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
-
-
 class RecordNetworks(Message, frozen=True, tag=17):
     """Network snapshots that a site has used, and that a rollback lost here."""
 
@@ -342,24 +319,43 @@ class RecoverRoster(Message, frozen=True, tag=44):
     roster: Roster
 
 
-class CopiedRelease(Message, frozen=True):
-    """What the sites of `snapshots` have committed. With a `document`, no site is missing."""
+class CopiedDecision(Message, frozen=True):
+    """What the sites of `snapshots` have committed, and a rollback lost here."""
 
     dataset: str
-    network_snapshot_id: bytes
+    network_snapshot_id: bytes  # Empty if it is not recorded, or the sites may have invented it.
     snapshots: dict[str, str]  # By site.
     definitions: tuple[bytes, ...]
     costs: tuple[str, ...]  # In the unit of the budgets, one per definition.
-    restrictions: tuple[Restriction, ...]
-    origin: ReleaseOrigin
+    restrictions: tuple[Restriction, ...]  # As those sites report them.
+    decision: DecisionRecord  # An empty payer costs no quota.
+    purpose: str
+    time_ms: int
     site_times_ms: dict[str, int]  # As in `RecordedVotes`.
-    decision: Decision  # An empty payer costs no quota.
-    document: bytes = b""  # In its stored form.
 
 
-class CopyReleases(Message, frozen=True, tag=48):
+class CopyDecisions(Message, frozen=True, tag=48):
     positions: dict[str, Position]
-    releases: tuple[CopiedRelease, ...]
+    decisions: tuple[CopiedDecision, ...]
+
+
+class VoidVotes(Message, frozen=True, tag=25):
+    """`site` may have lost its votes on the undecided attempts, so none of them decides one."""
+
+    site: str
+
+
+class SaveDocuments(Message, frozen=True, tag=45):
+    """Publish releases that were closed as unpublished."""
+
+    positions: dict[str, Position]
+    documents: dict[bytes, bytes]  # In their stored form, by release id.
+
+
+class AbandonDocuments(Message, frozen=True, tag=46):
+    """A site can never supply its values of these unpublished releases."""
+
+    refusals: dict[bytes, Refusal]  # By release id.
 
 
 class FinishRepair(Message, frozen=True, tag=49):
@@ -375,25 +371,6 @@ class RecoverCancellations(Message, frozen=True, tag=310):
     """Sites have reported these, and the leader has verified their signatures."""
 
     cancellations: tuple[Cancellation, ...]
-
-
-class RecordLostCommits(Message, frozen=True, tag=380):
-    """Sites have committed these releases in lost attempts, and the repair has no document."""
-
-    release_ids: tuple[bytes, ...]
-
-
-class DeniedCommit(Message, frozen=True):
-    dataset: str
-    release_id: bytes
-    attempt: int
-    payer: str  # Of the attempt's signed decision.
-
-
-class RecordDeniedCommits(Message, frozen=True, tag=400):
-    """Some sites have committed these lost attempts, and others report that they have not."""
-
-    commits: tuple[DeniedCommit, ...]
 
 
 Command = (
@@ -423,17 +400,17 @@ Command = (
     | RecoverDataset
     | RecoverSchema
     | RecoverRoster
-    | CopyReleases
+    | CopyDecisions
+    | VoidVotes
+    | SaveDocuments
+    | AbandonDocuments
     | FinishRepair
     | RecoverCancellations
-    | RecordLostCommits
-    | RecordDeniedCommits
     | InviteSite
     | RedeemInvitation
     | RemoveSite
     | UpdateSite
     | ChangeRoster
-    | AbandonReleases
 )
 
 
@@ -475,9 +452,10 @@ class RecordSiteEvent(Message, frozen=True, tag=3):
 
 
 class RecordVotes(Message, frozen=True, tag=70):
-    """Every site has voted yes on these attempts. No commit is sent before this is applied."""
+    """Decides attempts on which every site has voted yes. No commit is sent before this."""
 
     call_id: bytes  # Of the prepare.
+    log_sequence: int  # When that was sent; see `admission.decisions`.
     time_ms: int
     positions: dict[str, Position]
     votes: tuple[tuple[bytes, int, bytes], ...]  # Release id, attempt, and the sites' signatures.
@@ -493,7 +471,6 @@ class CloseAttempt(Message, frozen=True):
 class Publish(CloseAttempt, frozen=True, tag=4):
     document: bytes  # In its stored form, without the parts that precede it.
     part_keys: tuple[bytes, ...] = ()
-    are_predecessors_void: bool = False  # As in some site's `Votes`.
 
 
 class SaveDocumentPart(Message, frozen=True, tag=6):
@@ -506,27 +483,24 @@ class SaveDocumentPart(Message, frozen=True, tag=6):
 
 
 class Refuse(CloseAttempt, frozen=True, tag=5):
-    """Logged once every site has acknowledged the abort."""
+    """Logged once every site has acknowledged the abort of an undecided attempt."""
 
     refusal: Refusal
-    charged_sites: tuple[str, ...]
-    are_predecessors_void: bool = False  # As in some site's `Votes`.
     is_personal: bool = False  # It concerns the payer, and not the other requesters.
 
 
-class SettleAttempts(Message, frozen=True, tag=20):
-    """A dropped site's answers to the aborts of its superseded attempts."""
+class CloseUnpublished(CloseAttempt, frozen=True, tag=7):
+    """After a rollback, a site has refused to repeat its vote on a decided attempt."""
 
-    site: str
-    position: Position
-    outcomes: dict[int, bool]  # By attempt number: whether the site has charged it.
+
+AttemptEnd = Publish | Refuse | CloseUnpublished
 
 
 class CloseBatch(Message, frozen=True, tag=30):
     """Closes several attempts. `positions` stands for those of `entries`, which are empty."""
 
     positions: dict[str, Position]
-    entries: tuple[Publish | Refuse, ...]
+    entries: tuple[AttemptEnd, ...]
 
 
 class StartIncarnation(Message, frozen=True, tag=31):
@@ -557,8 +531,6 @@ class ConfirmSite(Message, frozen=True, tag=53):
     site: str
     lost_revocation_ids: tuple[bytes, ...]
     event_number: int | None  # The site's latest. `None` if its own ledger may be incomplete.
-    # Release id, attempt and `Decision.earlier_payers` of each commit with a verified signature.
-    proved_attempts: tuple[tuple[bytes, int, tuple[EarlierPayer, ...]], ...] = ()
 
 
 class RecordGroupVersion(Message, frozen=True, tag=90):
@@ -580,7 +552,7 @@ AnyEntry = (
     | Publish
     | SaveDocumentPart
     | Refuse
-    | SettleAttempts
+    | CloseUnpublished
     | CloseBatch
     | StartIncarnation
     | RecordColdStart

@@ -2,7 +2,7 @@
 
 import logging
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from stickystats.consensus.interface import Records
 from stickystats.coordinator.state import commands, numbering
@@ -18,12 +18,10 @@ from stickystats.coordinator.state.admission.requests import Admission
 from stickystats.coordinator.state.archive import (
     Archive,
     ClosedRelease,
-    Redirect,
     RefusedRelease,
     Saved,
 )
 from stickystats.coordinator.state.calls import CALL_PREFIX, apply_call
-from stickystats.coordinator.state.drops.settlement import settle_attempts, update_settling_flag
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Outcome,
@@ -56,7 +54,6 @@ class CoordinatorMachine:
         self.registry = Registry(self.state, self.archive)
         self.library = Library(self.state, records)
         self.admission = Admission(self.state, self.archive, self.registry, observer)
-        self.registry.open_roster_ids = self.admission.queue.roster_counts.keys()
         # Of the latest documents that matched no attempt. Not replicated.
         self.unmatched_release_ids: deque[bytes] = deque(maxlen=MAX_UNMATCHED_IDS)
         self.sweep_entry_count = 0  # `ContinueSweeps` entries that this object has applied.
@@ -70,8 +67,7 @@ class CoordinatorMachine:
         release = self.get_release(release_id)
         if isinstance(release, Request) and not release.active_requesters:
             refusals = collect_personal_refusals(self.archive, release)
-            is_lost = release.delivery.has_lost_commit
-            return RefusedRelease(CANCELLED_REFUSAL, refusals, has_lost_commit=is_lost)
+            return RefusedRelease(CANCELLED_REFUSAL, refusals)
         return release
 
     def has_outcome(self, call: commands.Call | None) -> bool:
@@ -99,17 +95,15 @@ class CoordinatorMachine:
             self._continue_sweeps(only_new=not isinstance(entry, commands.ContinueSweeps))
 
     def _continue_sweeps(self, *, only_new: bool) -> None:
-        superseding = [item for item in self.state.datasets.values() if item.supersession_sweep]
         sweeps.continue_sweeps(self.state, self.admission, only_new=only_new)
-        if any(item.proposed_roster_id and not item.supersession_sweep for item in superseding):
-            self._refresh_datasets()
 
     def _apply_entry(self, entry: commands.AnyEntry) -> None:
         match entry:
             case commands.Submission():
                 self._apply_submission(entry)
             case commands.RecordVotes():
-                self._record_votes(entry)
+                self.registry.record_positions(entry.positions)
+                self.admission.decisions.record_votes(entry)
             case commands.CloseBatch():
                 self._close_attempts(entry.positions, entry.entries)
             case commands.CloseAttempt():
@@ -118,13 +112,6 @@ class CoordinatorMachine:
                 self.admission.catalogue.save_document_part(entry)
             case commands.RecordSiteEvent():
                 self.registry.record_event(entry.site, entry.event)
-                self._refresh_datasets()
-            case commands.SettleAttempts():
-                self.registry.record_position(entry.site, entry.position)
-                for _, charges in settle_attempts(self.state, self.archive, entry):
-                    self.admission.catalogue.record_site_charges(charges)
-                for name in self.state.datasets:
-                    update_settling_flag(self.state, self.archive, name)
                 self._refresh_datasets()
             case commands.StartIncarnation():
                 numbering.start_incarnation(self.state, entry)
@@ -137,57 +124,20 @@ class CoordinatorMachine:
                 for command in entry.commands:
                     self.registry.apply(command)
 
-    def _record_votes(self, entry: commands.RecordVotes) -> None:
-        for site, position in entry.positions.items():
-            self.registry.record_position(site, position)
-        for release_id, attempt, signatures in entry.votes:
-            request = self.state.requests.get(release_id)
-            if request is None or request.attempt != attempt:
-                continue
-            self.admission.cancellations.apply_before_decision(request)
-            if self.admission.supersession.decide_request(request):
-                request.votes.signatures.setdefault(attempt, signatures)
-                if not request.votes.time_ms:
-                    request.votes.time_ms, request.votes.site_times_ms = (
-                        entry.time_ms,
-                        entry.site_times_ms,
-                    )
-
     def _close_attempts(
         self, positions: dict[str, Position], entries: Iterable[commands.CloseAttempt]
     ) -> None:
-        for site, position in positions.items():
-            self.registry.record_position(site, position)
+        self.registry.record_positions(positions)
         for entry in entries:
             if isinstance(entry, commands.Publish) and not self._is_attempt_known(entry):
                 self.unmatched_release_ids.append(entry.release_id)
                 message = "the document of release %s matches no attempt: attempt=%d"
                 logger.error(message, entry.release_id.hex(), entry.attempt)
             self.admission.close(entry)
-        self._activate_held_rosters()
-
-    def _activate_held_rosters(self) -> None:
-        if any(dataset.is_draining for dataset in self.state.datasets.values()):
-            self._refresh_datasets()
-
-    def _abandon_releases(self, command: commands.AbandonReleases) -> None:
-        dataset = self.registry.get_dataset(command.dataset)
-        if dataset.roster_id == command.roster_id:
-            return
-        if dataset.proposed_roster_id != command.roster_id or not dataset.is_draining:
-            raise ValueError("the proposed roster has changed, or is not approved by every site")
-        requests = self.admission.supersession.list_holding_requests(command.roster_id)
-        if not set(command.release_ids).issuperset(request.release_id for request in requests):
-            raise ValueError("other releases now hold the roster change too; repeat the command")
-        self._refresh_datasets([command.dataset])
 
     def _is_attempt_known(self, entry: commands.Publish) -> bool:
-        """Only a publication or a supersession can end an attempt that every site committed."""
-        if isinstance(release := self.get_release(entry.release_id), Saved | Redirect):
-            return True
-        if isinstance(release, Request) and entry.attempt in (release.attempt, *release.supersedes):
-            return True
-        return self.archive.has_unsettled_attempt(entry.attempt)
+        decision = self.admission.decisions.find_decision(entry.attempt, entry.release_id)
+        return decision is not None or isinstance(self.archive.get_release(entry.release_id), Saved)
 
     def _apply_submission(self, entry: commands.Submission) -> None:
         # A late duplicate of an admission would start a second attempt after the client was told
@@ -254,8 +204,17 @@ class CoordinatorMachine:
             return Outcome()
         if isinstance(command, commands.RecordOutcome):
             return Outcome(command.release_id, command.refusal)
-        if isinstance(command, commands.AbandonReleases):
-            self._abandon_releases(command)
+        if isinstance(command, commands.VoidVotes):
+            self.admission.decisions.void_votes(command.site)
+            return Outcome()
+        if isinstance(command, commands.SaveDocuments):
+            self.registry.record_positions(command.positions)
+            for release_id, document in command.documents.items():
+                self.admission.unpublished.save_document(release_id, document)
+            return Outcome()
+        if isinstance(command, commands.AbandonDocuments):
+            for release_id, refusal in command.refusals.items():
+                self.admission.unpublished.abandon_document(release_id, refusal)
             return Outcome()
         if isinstance(command, commands.SaveItem | commands.WithdrawItem):
             self.library.apply(command)
@@ -284,15 +243,9 @@ class CoordinatorMachine:
             self._refresh_datasets()
         return Outcome()
 
-    def _refresh_datasets(self, drained_names: Collection[str] = ()) -> None:
-        """In `drained_names`, no decided attempt holds the proposed roster."""
+    def _refresh_datasets(self) -> None:
         for name in self.state.datasets:
-            needs_drain = self.admission.supersession.is_roster_held
-            is_drained = name in drained_names
-            is_roster_activated = self.registry.refresh_dataset(
-                name, None if is_drained else needs_drain
-            )
-            self.admission.clear_caches()
-            if is_roster_activated:
-                self.admission.supersede(name)
+            if self.registry.refresh_dataset(name):
+                self.admission.drops.start_sweep(name)
+        self.admission.clear_caches()
         self.admission.retry_waiting()

@@ -18,8 +18,10 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
     CancellationLists,
     DatasetView,
+    DecisionRecord,
     Position,
     Refusal,
+    ReleaseOrigin,
     Restriction,
 )
 from stickystats.protocol.roster import Member
@@ -93,13 +95,8 @@ class Site(msgspec.Struct, forbid_unknown_fields=True):
     event_number: int = 0
     position: Position | None = None
     datasets: dict[str, DatasetView] = {}
-    unsettled_attempts: dict[int, str] = {}  # The dataset, by attempt number; see `settlement`.
-    # The unsettled attempts that can never be opened. Checkpoints keep the earlier name.
-    void_attempts: dict[int, None] = msgspec.field(default_factory=dict, name="sealed_attempts")
     # `authority` is empty because a rollback lost its replacement, and not by a removal.
     is_authority_lost: bool = False
-    # By unsettled attempt: its payer at this site's drop, if not `UnsettledAttempt.payer`.
-    unsettled_payers: dict[int, str] = {}
     archived_position: Position | None = None  # See `recovery.archived_positions`.
 
 
@@ -140,8 +137,6 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     totals: dict[str, int] = {}  # Budgets, by site.
     # By site: its account, less `common_account` if it is one of `common_sites`.
     account_offsets: dict[str, Account] = msgspec.field(default_factory=dict, name="accounts")
-    # By the id of a roster in use: the roster of its sites that stay, if the proposed one has more.
-    transitional_roster_ids: dict[bytes, bytes] = {}
     # Most releases cost every site of the roster the same, and change only this account.
     common_account: Account = msgspec.field(default_factory=Account)
     common_sites: tuple[str, ...] = ()
@@ -149,14 +144,11 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     default_margin: int | None = None  # `None` is automatic; see `privacy.default_margin`.
     retry_sweep: Sweep | None = None  # Over the waiting requests.
     needs_retry: bool = False  # Another such sweep must follow.
-    # Until it ends, no attempt starts and no further roster becomes active.
-    supersession_sweep: Sweep | None = None
-    successor_roster_ids: dict[bytes, bytes] = {}  # That sweep's `transitional_roster_ids`.
+    drop_sweep: Sweep | None = None  # From a roster change; see `admission.drops`.
     schema_aliases: dict[bytes, int] = {}  # See `schemas`.
     aliased_schemas: list[bytes] = []  # Their content, which a restored site needs.
     withdrawn_schema_versions: list[int] = []
     requested_lineage: bytes = b""  # Of a `CreateDataset` that took the sites' lineage instead.
-    is_draining: bool = False  # The proposed roster is approved, and waits for decided attempts.
     inherited_release_count: int = 0  # Of those that kept a form which their network would change.
     # Dropped under a standing approval, and still in the roster that some steward approved.
     missing_sites: tuple[str, ...] = ()
@@ -181,8 +173,8 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
             return 0
         return offset.charged + (self.common_account.charged if site in self.common_sites else 0)
 
-    is_settling: bool = False  # A site of the active roster has an unsettled attempt.
     epoch_sweep: Sweep | None = None  # From a rollback until the dataset has recovered.
+    staged_key: bytes | None = None  # Of the next one to apply; see `recovery.decisions`.
 
     @property
     def is_open(self) -> bool:
@@ -190,21 +182,13 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
         return self.epoch_sweep is None
 
     @property
-    def is_superseding(self) -> bool:
-        """The sweep pauses while a member has no usable snapshot."""
-        return self.supersession_sweep is not None and self.network_snapshot_id is not None
+    def is_dropping(self) -> bool:
+        """In an epoch, lost entries can have decided any request, so the sweep pauses."""
+        return self.drop_sweep is not None and self.is_open
 
     @property
     def can_continue_sweep(self) -> bool:
-        if self.supersession_sweep is not None:
-            return self.is_superseding
-        return self.needs_retry or self.retry_sweep is not None
-
-    def list_proposed_roster_ids(self) -> list[bytes]:
-        """Return the rosters that must all be approved before the proposed one is active."""
-        if self.proposed_roster_id is None:
-            return []
-        return [self.proposed_roster_id, *dict.fromkeys(self.transitional_roster_ids.values())]
+        return self.is_dropping or self.needs_retry or self.retry_sweep is not None
 
 
 class Requester(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -224,7 +208,7 @@ def get_source_digest(source: bytes) -> bytes:
 class Request(msgspec.Struct, forbid_unknown_fields=True):
     """An accepted request. `transitions` has its life.
 
-    Only with an `attempt` does it hold budget and quota, and only then is it sent to sites.
+    Only with an `attempt` is it sent to sites. It holds budget and quota until the `decision`.
     """
 
     release_id: bytes
@@ -238,16 +222,19 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
 
     sequence: int = 0  # Ascends in order of admission.
     attempt: int = 0
-    supersedes: list[int] = []  # See `drops.supersession`.
-    is_decided: bool = False  # A commit may have been sent for `attempt` or for `supersedes`.
+    decision: DecisionRecord | None = None  # With one, it is charged and holds nothing.
     withdrawal: Refusal | None = None  # The answer, once the sites have acknowledged the abort.
-    dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `drops.settlement`.
+    dropped_sites: tuple[str, ...] = ()  # That abort omits them; see `admission.drops`.
     document_part_keys: list[bytes] = []  # Saved, but not yet published.
 
     form: RequestForm = msgspec.field(default_factory=RequestForm)
     quota: QuotaReservation = msgspec.field(default_factory=QuotaReservation)
     votes: RecordedVotes = msgspec.field(default_factory=RecordedVotes)
     delivery: Delivery = msgspec.field(default_factory=Delivery)
+
+    @property
+    def is_decided(self) -> bool:
+        return self.decision is not None
 
     @property
     def analyst(self) -> str:
@@ -274,6 +261,11 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
             sizes += [(item.analyst, item.size_bytes) for item in others]
         return sizes
 
+    def create_origin(self, site: str) -> ReleaseOrigin:
+        time_ms = self.votes.site_times_ms.get(site, self.votes.time_ms)
+        requester = (self.analyst, self.requesters[0].purpose)
+        return ReleaseOrigin(self.release_id, self.attempt, time_ms, *requester, self.decision)
+
     def copy(self, **changes: object) -> "Request":
         """Unlike `msgspec.structs.replace`, it shares no part with the original."""
         names = ("form", "quota", "votes", "delivery")
@@ -281,9 +273,9 @@ class Request(msgspec.Struct, forbid_unknown_fields=True):
         return msgspec.structs.replace(self, **parts | changes)
 
     def copy_without_attempt(self) -> "Request":
-        request = self.copy(attempt=0, supersedes=[], document_part_keys=[])
+        request = self.copy(attempt=0, document_part_keys=[])
         request.quota = QuotaReservation()
-        request.votes, request.is_decided, request.withdrawal = RecordedVotes(), False, None
+        request.votes, request.withdrawal = RecordedVotes(), None
         return request
 
     def merge_requesters(self, other: "Request") -> None:
@@ -333,6 +325,12 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     is_initialized: bool = False
     time_ms: int = 0
     last_attempt: int = 0
+    decision_count: int = 0
+    # No vote on a prepare from before this `log_sequence` counts: at any site, and by site.
+    min_vote_sequence: int = 0
+    min_site_vote_sequences: dict[str, int] = {}
+    # By roster id: the lowest catalogue number of a release whose document is yet to be collected.
+    awaited_documents: dict[bytes, int] = {}
     incarnation_term: int = 0  # The Raft term of the latest `StartIncarnation`.
     catalogue_size: int = 0
     offer_version: int = 1  # Counts changes to sites, rosters and schemas.
@@ -355,8 +353,6 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
     last_unrecorded_attempt: int = 0
     cold_start: ColdStart | None = None
     outdated_sites: list[str] = []  # From the start of an epoch until their `ConfirmSite`.
-    # Those that were open at a rollback. Lost entries can have published them.
-    reopened_attempts: dict[int, None] = {}
     # What remains of `cold_start` while only sites that are in no roster have yet to report.
     nonmember_check: ColdStart | None = None
     repaired_sites: list[str] = []  # Those with a `FinishRepair` in this epoch, sorted.
@@ -406,10 +402,6 @@ class CoordinatorState(msgspec.Struct, forbid_unknown_fields=True):
         """Return the analysts whose open requests on the dataset a sweep has yet to cancel."""
         dataset = self.datasets.get(dataset_name)
         return list(dataset.revocation_sweeps if dataset else ())
-
-    def record_reopened_attempts(self) -> None:
-        attempts = (request.attempt for request in self.requests.values())
-        self.reopened_attempts |= dict.fromkeys(filter(None, attempts))
 
 
 def select_later_dates(site_times_ms: dict[str, int], time_ms: int) -> dict[str, int]:

@@ -43,10 +43,7 @@ def allocate_attempt_number(state: CoordinatorState) -> int:
 
 
 def create_sparse_floor(state: CoordinatorState) -> SparseFloor:
-    """An attempt stays open until its successor has closed, and every site has settled it."""
-    open_numbers = {number for site in state.sites.values() for number in site.unsettled_attempts}
-    for request in state.requests.values():
-        open_numbers.update((request.attempt, *request.supersedes))
+    open_numbers = {request.attempt for request in state.requests.values()}
     return SparseFloor(state.last_attempt + 1, tuple(sorted(open_numbers)))
 
 

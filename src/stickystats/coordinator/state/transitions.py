@@ -1,12 +1,12 @@
 """The life of an attempt at the coordinator, with every reason for which it waits.
 
 The log holds whether a request is reserved, decided or withdrawn. The other phases are only in the
-leader's memory, because the sites' logs are the decision: a new leader starts every reserved
-attempt again as `queued`, in new batches. Votes are write-once, so it gets the same ones.
+leader's memory: a new leader starts every attempt again as `queued`, in new batches. Votes are
+write-once, so it gets the same ones.
 
-`screening`, `preparing`, `committing`, `aborting` and `resolving` are one round each: one call, and
-an answer from every site that it went to. No timeout ends a round: only a site's durable no, or a
-logged withdrawal, leads to `aborting`.
+`screening`, `preparing`, `committing` and `aborting` are one round each: one call, and an answer
+from every site that it went to. No timeout ends a round: only a site's durable no, or a logged
+withdrawal, leads to `aborting`, and neither does once the attempt is decided.
 """
 
 from typing import Literal
@@ -14,14 +14,14 @@ from typing import Literal
 # fmt: off
 Phase = Literal[
     "unreserved", "queued", "batching", "screening", "preparing", "recording", "committing",
-    "assembling", "aborting", "resolving", "closing",
+    "assembling", "aborting", "closing",
 ]
 Event = Literal[
-    "budget_reserved", "quota_reserved", "site_unchecked", "site_settling",
+    "budget_reserved", "quota_reserved", "site_unchecked",
     "roster_changing", "dataset_closed", "window_full", "site_down", "reserved", "activated",
     "started", "started_after_refusal", "resumed", "withdrawn", "accepted", "refused", "postponed",
     "recorded", "committed", "vote_lost", "assembled", "reply_invalid", "follower_failed",
-    "aborted", "in_doubt",
+    "aborted", "votes_voided", "refused_after_decision",
 ]
 # fmt: on
 Interruption = Literal["withdrawn", "closed"]
@@ -33,8 +33,7 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
         "budget_reserved": "unreserved",
         "quota_reserved": "unreserved",
         "site_unchecked": "unreserved",  # A site has yet to show that a cold start was no rollback.
-        "site_settling": "unreserved",  # A returned site has yet to report what it has charged.
-        "roster_changing": "unreserved",  # A supersession sweep can merge it into a successor.
+        "roster_changing": "unreserved",  # It needs a dropped site, and the drop's sweep ends it.
         "dataset_closed": "unreserved",  # From a rollback until the dataset has recovered.
         "reserved": "queued",
     },
@@ -50,7 +49,7 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     "batching": {
         "started": "preparing",
         "started_after_refusal": "screening",
-        "resumed": "committing",  # An earlier leader has logged its votes; see `can_resume`.
+        "resumed": "committing",  # An earlier leader has decided it.
         "withdrawn": "aborting",
     },
     # A prepare to only those sites that refused the analyst's last attempt. While its cause lasts,
@@ -59,13 +58,14 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     "preparing": {
         "accepted": "recording",
         "refused": "aborting",
+        "refused_after_decision": "closing",  # Only after a rollback; see `admission.unpublished`.
         # As in the site's `VOTE_TRANSITIONS`, or because the site is restoring its ledger.
         "postponed": "preparing",
-        "site_down": "preparing",  # Only if pooled: once decided, it would hold that site's drop.
+        "site_down": "preparing",  # Only if pooled: once decided, a drop would waste its cost.
     },
-    # Every site voted yes, so the release is saved. The votes' signatures are logged before any
-    # site charges, so that a site which loses its vote in a rollback can always be shown it.
-    "recording": {"recorded": "committing"},
+    # Every site voted yes. The decision is logged before any site charges, with the votes'
+    # signatures, so that a site which loses its vote in a rollback can always be shown it.
+    "recording": {"recorded": "committing", "votes_voided": "preparing"},
     "committing": {
         "committed": "assembling",
         "vote_lost": "preparing",
@@ -79,22 +79,20 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     },
     # The refusal is logged, and admission frees the budget, only after every site has answered. A
     # request admitted sooner could find a reservation held, and be refused although it fits.
-    "aborting": {"aborted": "closing", "in_doubt": "resolving"},
-    # A second abort tells the sites that were rolled back whether they keep the charge.
-    "resolving": {"aborted": "closing", "in_doubt": "resolving"},
-    # The document or the refusal is proposed.
+    "aborting": {"aborted": "closing"},
+    # The entry that ends the attempt is proposed.
     "closing": {},
 }
 
 # The log causes these in any phase after `unreserved`. `None` ends the attempt.
 INTERRUPTIONS: dict[Interruption, Phase | None] = {
     "withdrawn": "queued",  # By a cancellation, a drop or an epoch. It starts again, for an abort.
-    "closed": None,  # Published, refused, or superseded since a site has left the roster.
+    "closed": None,  # Published, refused, or unpublished.
 }
 
 # A site can cause these again and again, so their attempts wait, and are then regrouped.
 RETRY_EVENTS: tuple[Event, ...] = (
-    "postponed", "site_down", "vote_lost", "reply_invalid", "in_doubt"
+    "postponed", "site_down", "vote_lost", "reply_invalid", "votes_voided"
 )  # fmt: skip
 
 

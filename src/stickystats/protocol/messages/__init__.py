@@ -12,6 +12,7 @@ import zstandard
 from stickystats.protocol.messages.calls import *  # noqa: F403
 from stickystats.protocol.messages.calls import Call, CallBody, Reply
 from stickystats.protocol.messages.cancellations import *  # noqa: F403
+from stickystats.protocol.messages.decisions import *  # noqa: F403
 from stickystats.protocol.messages.fields import *  # noqa: F403
 from stickystats.protocol.messages.fields import MAX_BODY_BYTES, NetworkSnapshot
 from stickystats.protocol.messages.history import *  # noqa: F403

@@ -4,13 +4,13 @@ from typing import Annotated
 
 import msgspec
 
+from stickystats.protocol.messages.decisions import DecisionRecord
 from stickystats.protocol.messages.fields import (
     MAX_BATCH_ATTEMPTS,
     MAX_SEALED_BYTES,
     VOTE_SIGNATURE_BYTES,
     AttemptNumbers,
     CallId,
-    Decision,
     Digest,
     LeaderNonce,
     LogPosition,
@@ -20,7 +20,6 @@ from stickystats.protocol.messages.fields import (
     Position,
     Refusal,
     Restriction,
-    SignedPayers,
     Text,
 )
 from stickystats.protocol.roster import MAX_MEMBERS
@@ -34,10 +33,9 @@ class ReleaseRequest(Message, frozen=True):
     definitions: tuple[bytes, ...]
     analyst: Name
     purpose: Text
-    supersedes: Annotated[tuple[Number, ...], msgspec.Meta(max_length=4096)] = ()
     schema_version: Number = 0  # The coordinator's, under which `definitions` are canonical.
-    # Those of `Votes.signatures` that the coordinator has logged for this attempt or for
-    # `supersedes`. A site that lost its vote in a rollback finds its own among them.
+    # Every site's `Votes.signatures`, if the attempt is decided. A site that lost its vote in a
+    # rollback finds its own among them.
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False  # The request must cost the site nothing more.
     restrictions: Annotated[tuple[Restriction, ...], msgspec.Meta(max_length=MAX_MEMBERS)] = ()
@@ -70,19 +68,15 @@ class Commit(Message, frozen=True, tag=2):
     # The coordinator replicas that get the sealed replies instead of the caller, a slice of the
     # sites each. They share the assembly of the documents.
     collectors: tuple[Name, ...] = ()
-    decisions: dict[Number, Decision] = msgspec.field(default_factory=dict)  # By attempt.
+    decisions: dict[Number, DecisionRecord] = msgspec.field(default_factory=dict)  # By attempt.
 
 
 class Abort(Message, frozen=True, tag=3):
+    """Only for undecided attempts."""
+
     dataset: Name
     attempts: AttemptNumbers
-    # By attempt number. It decides an attempt that is in doubt, and affects no other.
-    keeps_charge: dict[Number, bool] = msgspec.field(default_factory=dict)
     floor: Number = 0
-    # The decided ones that were open at a cold start: lost entries can have published them.
-    reopened_attempts: tuple[Number, ...] = ()
-    # By site and reopened attempt. The site stores its own if it charges the attempt.
-    payers: dict[Name, dict[Number, SignedPayers]] = msgspec.field(default_factory=dict)
     # Those of `attempts` that a site's earlier leader may have evaluated without logging a vote.
     requests: ReleaseRequests = ()
 
@@ -105,8 +99,6 @@ class Votes(Message, frozen=True, tag=1):
 
     refusals: Annotated[dict[Number, Refusal], msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS)]
     postponed: AttemptNumbers = ()  # The site could not compute these draws yet, and has not voted.
-    # The site aborted every attempt that these supersede without a commit, so none can be opened.
-    void_predecessors: AttemptNumbers = ()
     # `VOTE_SIGNATURE_BYTES` per attempt, in the order of the call. Zeros unless the vote is yes.
     signatures: Annotated[
         bytes, msgspec.Meta(max_length=MAX_BATCH_ATTEMPTS * VOTE_SIGNATURE_BYTES)
@@ -120,12 +112,7 @@ class Committed(Message, frozen=True, tag=2):
 
 
 class Aborted(Message, frozen=True, tag=3):
-    refunded: AttemptNumbers
-    # The site had committed these, which takes a rollback or the site's own drop in between. It
-    # keeps their charges, and the coordinator records them.
-    charged: AttemptNumbers = ()
-    # A rollback may have lost the site's commit. It holds the draws until `Abort.keeps_charge`.
-    in_doubt: AttemptNumbers = ()
+    """The site holds no reservation for any attempt of the call, and never will."""
 
 
 class NotPrepared(Message, frozen=True, tag=4):

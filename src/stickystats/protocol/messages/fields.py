@@ -23,8 +23,8 @@ REVOCATION_ID_BYTES = 16
 MAX_REVOCATION_IDS = 16_384  # The coordinator and every site keep this many of the latest.
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
-NumberRanges = tuple[tuple[Number, Number], ...]  # Ascending; first and last number of each.
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+OptionalDigest = Annotated[bytes, msgspec.Meta(max_length=32)]  # Empty if there is none.
 ShortDigest = Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)]
 # One statistic id per definition, or none if a site draws the definitions themselves.
 RestrictedIds = Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_STATISTICS)]
@@ -54,6 +54,7 @@ class Refusal(Message, frozen=True):
     detail: Text
     sites: tuple[Name, ...] = ()
     earlier: tuple[Digest, Digest] | None = None  # Release and network snapshot of a saved answer.
+    is_charged: bool = False  # The release was decided, and has no document.
 
 
 class Position(Message, frozen=True):
@@ -97,50 +98,6 @@ def get_restricted_ids(restrictions: tuple[Restriction, ...], site: str) -> tupl
         if site in restriction.sites:
             return restriction.statistic_ids
     return ()
-
-
-class EarlierPayer(Message, frozen=True):
-    """`analyst` pays for a draw at `sites`, since that analyst's attempt was decided first."""
-
-    analyst: Name
-    statistic_id: Digest  # As drawn; see `Restriction`.
-    sites: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_MEMBERS)]  # Empty for all.
-
-
-# No attempt has this number. In a decision, it states that no superseded attempt was published.
-UNPUBLISHED_MARKER = 0
-NETWORK_SCHEMA_MARKER = 0  # No roster with a release has this site count.
-
-
-class Decision(Message, frozen=True):
-    """What a site records with a commit, and returns after a rollback of the coordinator."""
-
-    payer: Name
-    earlier_payers: tuple[EarlierPayer, ...] = ()
-    # Each schema digest and site count from which the release kept its definitions through a drop.
-    # The count `NETWORK_SCHEMA_MARKER` instead names the schema of its network snapshot.
-    inherited_contexts: tuple[tuple[Digest, Number], ...] = ()
-    supersedes: tuple[Number, ...] = ()  # As in `ReleaseRequest`, and maybe `UNPUBLISHED_MARKER`.
-    signature: ShortDigest = b""  # The coordinator's, also over attempt number and release id.
-
-    def get_payer(self, site: str, statistic_id: bytes) -> str:
-        for earlier in self.earlier_payers:
-            if earlier.statistic_id == statistic_id and site in (earlier.sites or (site,)):
-                return earlier.analyst
-        return self.payer
-
-
-NO_PAYER = Decision("")
-
-
-class SignedPayer(Message, frozen=True):
-    """Replaces the `Decision` for one draw that a site's restore charges."""
-
-    analyst: Name
-    signature: ShortDigest  # The coordinator's, also over the site, the draw id and the cost.
-
-
-SignedPayers = dict[Digest, SignedPayer]  # By draw id.
 
 
 def get_collector(collectors: tuple[str, ...], site: str) -> str:

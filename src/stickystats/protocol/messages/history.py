@@ -4,17 +4,15 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from stickystats.protocol.messages.decisions import DecisionRecord
 from stickystats.protocol.messages.fields import (
     CallId,
-    Decision,
     Digest,
     Message,
     Name,
     Number,
-    NumberRanges,
     Position,
     RestrictedIds,
-    SignedPayers,
     Text,
 )
 from stickystats.protocol.messages.status import DatasetOffer, DatasetView
@@ -27,11 +25,12 @@ Section = Literal["view", "open", "catalogue", "recovery"]
 class ReleaseOrigin(Message, frozen=True):
     """What a restored site needs for its audit trail and its period cap."""
 
-    release_id: bytes  # Empty for charges that belong to no published release.
+    release_id: bytes  # Empty for charges that belong to no release.
     attempt: Number = 0
     time_ms: Number = 0  # When every site had voted; 0 if unknown.
     analyst: Name = ""
     purpose: Text = ""
+    decision: DecisionRecord | None = None  # Versions up to 0.8.0 recorded none.
 
 
 class ChargedStatistics(Message, frozen=True):
@@ -40,12 +39,9 @@ class ChargedStatistics(Message, frozen=True):
     dataset: Name
     snapshot: Name
     definitions: tuple[bytes, ...]
-    attempt: Number = 0  # Set if the release is open, and the site may have committed it.
     origin: ReleaseOrigin | None = None
     restricted_ids: RestrictedIds = ()
     roster_id: bytes = b""  # Set with `origin`.
-    payers: SignedPayers = msgspec.field(default_factory=dict)
-    decision: Decision | None = None  # Of an open release with `origin`, as in its `Commit`.
 
 
 class ChargedDraws(Message, frozen=True):
@@ -86,11 +82,9 @@ class HistoryPage(Message, frozen=True, tag=16):
     is_last: bool = True
     views: dict[Name, DatasetView] = msgspec.field(default_factory=dict)
     offers: dict[Name, DatasetOffer] = msgspec.field(default_factory=dict)
-    closed_ranges: dict[Name, NumberRanges] = msgspec.field(default_factory=dict)  # Of attempts.
     problems: tuple[Text, ...] = ()  # As in `RepairReport`.
     rollback_id: CallId = b""  # As in `Acknowledgement`.
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
-    superseded_attempts: tuple[Number, ...] = ()  # An open request inherits their votes.
     notices: tuple[Text, ...] = ()  # What no further repair can recover.
     draws: tuple[ChargedDraws, ...] = ()
 

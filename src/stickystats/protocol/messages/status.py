@@ -6,10 +6,10 @@ import msgspec
 
 from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages.cancellations import Cancellation, LastCancellationIds
+from stickystats.protocol.messages.decisions import AttemptOutcomes, UnresolvedAttempts
 from stickystats.protocol.messages.fields import (
     Amount,
     CallId,
-    Decision,
     Digest,
     LeaderNonce,
     LogPosition,
@@ -92,7 +92,7 @@ class DatasetOffer(Message, frozen=True):
 
     unit: Unit
     schemas: tuple[bytes, ...]  # Empty in a message: the site fetches them by `schema_digests`.
-    rosters: tuple[Roster, ...]  # The active roster, then any proposed and transitional ones.
+    rosters: tuple[Roster, ...]  # The active roster, then any proposed one.
     schema_digests: tuple[Digest, ...] = ()
 
 
@@ -130,11 +130,11 @@ class Status(Message, frozen=True, tag=2):
     rollback_id: CallId = b""  # The coordinator's, as the site's ledger has it.
     is_position_checked: bool = False  # An acknowledgement has shown no rollback of the site.
     log_position: LogPosition | None = None  # The latest in the site's log.
-    # By committed attempt. Answers `open_attempts`, once the site has logged that `fence_id`.
-    commit_proofs: dict[Number, Decision] | None = None
+    is_report: bool = False  # Answers `needs_report`, once the site has logged that `fence_id`.
     protocol_version: Number = MIN_PROTOCOL_VERSION  # The one that the site has logged.
     package_version: Name = ""  # Of the site's leader. For display only.
     blocked_datasets: dict[Name, BlockReason] = msgspec.field(default_factory=dict)  # Likewise.
+    unresolved_attempts: UnresolvedAttempts = ()
     last_cancellation_ids: LastCancellationIds | None = None
 
 
@@ -165,8 +165,8 @@ class Acknowledgement(Message, frozen=True, tag=2):
     log_position: LogPosition | None = None
     # The site's, which the coordinator has tested. Only then does the site adopt a new `fence_id`.
     replaced_position: LogPosition | None = None
-    # Set until the site has reported after a cold start or a rollback, and has that `fence_id`.
-    open_attempts: tuple[Number, ...] | None = None
+    needs_report: bool = False  # The site has yet to report since a cold start or a rollback.
     protocol_version: Number = MIN_PROTOCOL_VERSION  # The one that the coordinator has logged.
     leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.
+    outcomes: AttemptOutcomes = ()  # Of those `Status.unresolved_attempts` that have one.
     cancellations: tuple[Cancellation, ...] = ()  # After its `last_cancellation_ids`.

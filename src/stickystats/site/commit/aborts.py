@@ -1,12 +1,11 @@
-"""The log entries for an abort, and the answer to it."""
+"""The log entries for an abort, and for the coordinator's answers about unresolved attempts."""
 
 from collections.abc import Iterable
 from itertools import chain
 
-from stickystats.protocol import messages
-from stickystats.protocol.messages import Abort, CallBody, Prepare, ReleaseRequest
-from stickystats.site.state.commands import AbortAttempt
-from stickystats.site.state.model import Dataset
+from stickystats.protocol.messages import Abort, AttemptOutcome, CallBody, Prepare, ReleaseRequest
+from stickystats.site.state.commands import AbortAttempt, CommitAttempt
+from stickystats.site.state.model import Dataset, SiteState
 
 
 def list_unaudited_requests(
@@ -32,41 +31,27 @@ def list_unaudited_requests(
     return [
         request
         for number, request in closed_requests.items()
-        if not (dataset.has_vote(number) or number in dataset.in_doubt_draws)
+        if not dataset.has_vote(number)
         and not request.vote_signatures  # A rollback has lost its vote.
     ]
 
 
-def plan_abort(
-    site: str, dataset: Dataset, call: Abort, time_ms: int, is_below_floor: bool
-) -> list[AbortAttempt]:
-    def needs_entry(number: int) -> bool:
-        if (attempt := dataset.attempts.get(number)) is None and not dataset.is_forgotten(number):
-            return True  # A tombstone, against a late prepare.
-        is_decided = number in dataset.in_doubt_draws and number in call.keeps_charge
-        is_new = attempt is not None and attempt.state != "aborted" and not attempt.is_unpublished
-        return is_decided or is_new
-
-    def create_entry(number: int) -> AbortAttempt:
-        keeps_charge = call.keeps_charge.get(number)
-        fields = (time_ms, call.dataset, number, keeps_charge, call.floor)
-        return AbortAttempt(
-            *fields,
-            is_below_floor=is_below_floor,
-            is_reopened=number in call.reopened_attempts,
-            payers=call.payers.get(site, {}).get(number, {}),
-        )
-
-    return list(map(create_entry, filter(needs_entry, call.attempts)))
+def plan_abort(dataset: Dataset, call: Abort, time_ms: int) -> list[AbortAttempt]:
+    """An attempt without a vote gets a tombstone, against a late prepare."""
+    return [
+        AbortAttempt(time_ms, call.dataset, number, call.floor)
+        for number in call.attempts
+        if not dataset.has_vote(number) or dataset.is_prepared(number)
+    ]
 
 
-def get_abort_outcomes(dataset: Dataset | None, call: Abort) -> messages.Aborted:
-    refunded, charged, in_doubt = [], [], []
-    for number in call.attempts:
-        if dataset is not None and number in dataset.in_doubt_draws:
-            in_doubt.append(number)
-        elif dataset is not None and dataset.is_attempt_charged(number):
-            charged.append(number)
-        else:
-            refunded.append(number)
-    return messages.Aborted(tuple(refunded), tuple(charged), tuple(in_doubt))
+def plan_outcomes(
+    state: SiteState, outcomes: Iterable[AttemptOutcome], time_ms: int
+) -> list[CommitAttempt | AbortAttempt]:
+    return [
+        AbortAttempt(time_ms, item.dataset, item.attempt)
+        if item.decision is None
+        else CommitAttempt(time_ms, item.dataset, item.attempt, item.decision)
+        for item in outcomes
+        if item.dataset in state.datasets and state.datasets[item.dataset].is_prepared(item.attempt)
+    ]

@@ -66,7 +66,7 @@ class DrawJob:
     @property
     def needs_source_check(self) -> bool:
         """A vote that a rollback lost had its check before it was first logged."""
-        return not self.is_delegated and not self.entry.signed_attempt
+        return not self.is_delegated and not self.entry.is_vote_lost
 
     def create_binder(self, get_vocabulary: VocabularySource) -> Callable[[], BindingResult]:
         """Its call completes the validation of `statistics`, and is too slow for the event loop."""

@@ -40,7 +40,6 @@ def measure_call(dataset: Dataset, call: CallBody) -> Load:
         size_bytes += DEFINITION_OVERHEAD_BYTES * len(request.definitions)
     if isinstance(call, Abort):
         return Load(len(call.attempts), 0, new_attempt_count, size_bytes)
-    new_attempt_count += sum([len(request.supersedes) for request in call.requests])
     return Load(len(call.requests), size_bytes, new_attempt_count)
 
 
@@ -55,4 +54,7 @@ def is_overloaded(dataset: Dataset, call: CallBody, load: Load, others: Iterable
         return False
     # The attempts that this call closes do not count, or the limit would deadlock.
     floor = min(call.floor, *call.attempts)
-    return excess_count > sum(number < floor for number in dataset.attempts)
+    return excess_count > sum(
+        number < floor and attempt.state != "prepared"
+        for number, attempt in dataset.attempts.items()
+    )

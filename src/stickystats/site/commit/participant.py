@@ -18,6 +18,7 @@ from stickystats.protocol.keys import SiteKeys
 from stickystats.protocol.messages import encode
 from stickystats.protocol.repair_messages import decode_query
 from stickystats.protocol.state_format import encode_state
+from stickystats.site.commit.aborts import plan_outcomes
 from stickystats.site.commit.forwarding import ForwardedCall, Forwarder, ForwardingMessage
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.limits import needs_sparse_floor
@@ -40,6 +41,7 @@ from stickystats.site.state.spending import MILLISECONDS_PER_HOUR
 
 # The coordinator resends the queries beyond this number, so it cannot block the event loop.
 MAX_RECOVERY_ANSWERS_PER_FLUSH = 16
+OUTCOMES_CALL_ID = b"outcomes from an acknowledgement."  # Longer than any `CallId`.
 
 _decode_message = msgspec.msgpack.Decoder(ForwardingMessage | DelegatedPrepare | Drafts).decode
 
@@ -118,6 +120,8 @@ class Participant:
         if self.reporter is None or self._responder is None:
             return
         if isinstance(entry, commands.AttemptBatch):
+            if entry.call_id == OUTCOMES_CALL_ID:
+                return self.reporter.send_new_questions(self.machine)
             return self._responder.on_applied(entry)
         if isinstance(entry, commands.RecordLogPosition):
             if log_position is None or self.machine.state.is_fenced(log_position):
@@ -222,7 +226,8 @@ class Participant:
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._pin_offered_rosters(self.reporter.offers or {})
-            self._responder.abort_closed_attempts(message.floors)
+            self._apply_outcomes(message)
+            self.reporter.send_new_questions(self.machine)
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
 
@@ -324,8 +329,10 @@ class Participant:
             query = decode_query(message.body)
         except messages.DECODE_ERRORS as error:
             return messages.log_decode_error(peer.replica, message.body, error)
-        assert self._responder is not None
-        reader = HistoryReader(self.machine, self._group.records, self._sealer, self._responder)
+        assert self._responder is not None and self.reporter is not None
+        reader = HistoryReader(
+            self.machine, self._group.records, self._sealer, self._responder, self.reporter
+        )
         body = reader.answer_query(query)
         position = self.machine.audit.get_position()
         answer = messages.RecoveryAnswer(position, message.query_id, encode(body))
@@ -387,6 +394,12 @@ class Participant:
         if is_due or rollback_id != state.coordinator_rollback_id:
             fields = (rollback_id, is_final, self._get_expected_rollback_id(message))
             self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
+
+    def _apply_outcomes(self, acknowledgement: messages.Acknowledgement) -> None:
+        """As with a call, the entry has no effect after a later fence."""
+        time_ms, position = self._get_time_ms(), acknowledgement.log_position
+        if entries := tuple(plan_outcomes(self.machine.state, acknowledgement.outcomes, time_ms)):
+            self._propose(commands.AttemptBatch(time_ms, OUTCOMES_CALL_ID, entries, position))
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():

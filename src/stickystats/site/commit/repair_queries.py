@@ -1,11 +1,8 @@
-"""Answers the queries of a coordinator that recovers what a rollback lost.
+"""Answers a coordinator that recovers what a rollback lost, or collects a late document.
 
 Values leave only for a release id that this site's own audit trail shows as committed, and only if
 its ledger has charged them. That id covers the roster, so the seal is the one that the site had
 agreed to: the values open only if every other member has committed the same release.
-
-A release that `site restore` added rests on the coordinator's word, and has no values. So the site
-first computes its draws again and votes on it, as on a new request that costs nothing.
 """
 
 from collections.abc import Sequence
@@ -21,9 +18,7 @@ from stickystats.protocol.messages import (
     Prepare,
     ReleaseRequest,
     Restriction,
-    SignedPayers,
     decode_network_snapshot,
-    encode,
     list_later_cancellations,
 )
 from stickystats.protocol.schema_transfer import find_schema, get_schema_digest, read_schema_part
@@ -34,22 +29,21 @@ from stickystats.query.identity import (
     get_release_id,
     list_drawn_ids,
 )
+from stickystats.site.commit.reporting import Reporter
 from stickystats.site.commit.responder import Responder
 from stickystats.site.commit.sealing import ReplySealer
 from stickystats.site.state.audit import (
-    UNPUBLISHED_KIND,
     AuditEvent,
     decode_audit_event,
 )
 from stickystats.site.state.machine import SiteMachine
+from stickystats.site.state.recovery.releases import RESTORED_KIND
 from stickystats.site.state.rosters import find_roster
 
-RESTORED_KIND = "restore_release"
 RESTORED_KINDS = (RESTORED_KIND, "restore_charges")
 EVENT_KINDS: dict[str, recovery.EventKind] = {
     "prepare": "vote",
     "commit": "commit",
-    UNPUBLISHED_KIND: "abort",
     RESTORED_KIND: "restore",
     "restore_charges": "restore",
 }
@@ -57,9 +51,15 @@ EVENT_KINDS: dict[str, recovery.EventKind] = {
 
 class HistoryReader:
     def __init__(
-        self, machine: SiteMachine, records: Records, sealer: ReplySealer, responder: Responder
+        self,
+        machine: SiteMachine,
+        records: Records,
+        sealer: ReplySealer,
+        responder: Responder,
+        reporter: Reporter,
     ) -> None:
         self._responder = responder
+        self._reporter = reporter
         self._machine = machine
         self._records = records
         self._sealer = sealer
@@ -101,68 +101,70 @@ class HistoryReader:
     def _repeat_releases(self, query: recovery.RepeatReleases) -> bool:
         """Only a logged vote ends a repeat, so a new leader starts the unfinished ones again."""
         is_pending, can_start = False, True
-        voted_ids = self._responder.voted_repeat_ids
+        machine, voted_ids = self._machine, self._responder.voted_repeat_ids
+        prepared, floors = self._index_prepared_attempts(), self._reporter.question_floors
         for release in query.releases:
-            event = self._find_event(release.commit_sequence, RESTORED_KIND)
-            if event is None or not self._needs_repeat(event):
+            release_id = release.release_id
+            event = machine.ledger.find_commit(release_id)
+            if event is not None and not machine.restored_releases.needs_repeat(event):
                 continue
-            if not query.is_poll:
-                voted_ids.discard(event.release_id)  # The cause of that no can have ended.
-            if event.release_id not in voted_ids:
+            if release_id in prepared:  # An older attempt can hold the floor below it.
+                (name, number), is_pending = prepared[release_id], True
+                floors[name] = max(floors.get(name, 0), number + 1)
+            elif event is not None and not (query.is_poll and release_id in voted_ids):
+                voted_ids.discard(release_id)  # The cause of an earlier no can have ended.
                 fields = (release.network_snapshot, event.definitions, event.analyst, event.purpose)
                 request = ReleaseRequest(
-                    *(0, event.release_id, *fields),
+                    *(0, release_id, *fields),
+                    vote_signatures=query.vote_signatures.get(release_id, b""),
                     requires_charged_draws=True,
-                    restrictions=(Restriction((self._machine.name,), event.restricted_ids),),
+                    restrictions=(Restriction((machine.name,), event.restricted_ids),),
                 )
                 call, is_pending = Prepare(event.dataset, 0, (request,)), True
                 can_start = can_start and self._responder.start_repeat(call)
+        self._reporter.send_new_questions(machine)
         return is_pending
 
-    def _needs_repeat(self, event: AuditEvent) -> bool:
-        restoration = self._machine.administration.restoration
-        return event.kind == RESTORED_KIND and not restoration.is_release_repeated(event.release_id)
+    def _index_prepared_attempts(self) -> dict[bytes, tuple[str, int]]:
+        """Return the dataset and the number of each, by release id."""
+        return {
+            attempt.release_id: (name, number)
+            for name, dataset in self._machine.state.datasets.items()
+            for number, attempt in dataset.attempts.items()
+            if attempt.state == "prepared"
+        }
 
     def _list_commits(self, query: recovery.ListCommits) -> recovery.CommitPage:
-        audit, has_lost_time = self._machine.audit, self._machine.state.has_lost_time
+        audit = self._machine.audit
         events: list[recovery.AttemptEvent] = []
         size_bytes, start_sequence = 0, query.start_sequence
         if (position := query.archived_position) and audit.has_event(position):
             start_sequence = max(start_sequence, position.sequence + 1)
         for index, (sequence, _, encoded) in enumerate(audit.scan(start_sequence)):
             if index >= recovery.MAX_PAGE_EVENTS or size_bytes >= recovery.MAX_PAGE_BYTES:
-                return recovery.CommitPage(tuple(events), sequence, has_lost_time)
+                return recovery.CommitPage(tuple(events), sequence)
             size_bytes += len(encoded)
             event = decode_audit_event(encoded)
             if (kind := EVENT_KINDS.get(event.kind)) and (event.release_id or event.definitions):
-                supersedes = event.decision.supersedes if event.decision else ()
-                fields = (event.release_id, event.attempt, max(0, event.time_ms), supersedes)
+                fields = (event.release_id, event.attempt, max(0, event.time_ms))
                 events.append(recovery.AttemptEvent(sequence, kind, *fields))
-        return recovery.CommitPage(tuple(events), None, has_lost_time)
+        return recovery.CommitPage(tuple(events), None)
 
     def _read_commits(self, query: recovery.ReadCommits) -> list[recovery.CommitRecord]:
         records, size_bytes = [], 0
-        committed_ids = {
-            draw_id
-            for dataset in self._machine.state.datasets.values()
-            for attempt in dataset.attempts.values()
-            if attempt.state == "committed"
-            for draw_id in attempt.draw_ids
-        }
         for vote_sequence, sequence in query.sequences:
             vote = self._find_event(vote_sequence, "prepare", *RESTORED_KINDS)
             commit = self._find_event(sequence, "commit", *RESTORED_KINDS)
             if vote is None or commit is None or size_bytes >= recovery.MAX_PAGE_BYTES:
                 break
-            payers = self._machine.ledger.doubts.read_payers(self._list_draw_ids(vote))
-            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose) + len(encode(payers))
+            size_bytes += sum(map(len, vote.definitions)) + len(vote.purpose)
             if not vote.release_id:
-                vote = self._select_restored_draws(vote, committed_ids, payers)
+                vote = self._select_restored_draws(vote)
             records.append(
                 recovery.CommitRecord(
                     *(sequence, commit.attempt, max(0, commit.time_ms), commit.kind != "commit"),
-                    *(commit.decision, vote.dataset, vote.snapshot, vote.definitions),
-                    *(vote.restricted_ids, vote.analyst, vote.purpose, payers),
+                    *(commit.decision, commit.stored_decision, vote.dataset, vote.snapshot),
+                    *(vote.definitions, vote.restricted_ids, vote.analyst, vote.purpose),
                 )
             )
         return records
@@ -172,18 +174,10 @@ class HistoryReader:
         lineage = self._machine.state.datasets[event.dataset].lineage
         return get_draw_ids(lineage, event.snapshot, drawn_ids)
 
-    def _select_restored_draws(
-        self, event: AuditEvent, committed_ids: set[bytes], payers: SignedPayers
-    ) -> AuditEvent:
-        """Keep the draws that a restore has charged. `event` also lists those that it reserved.
-
-        A commit can have charged one of those since the coordinator listed the events. Only that
-        commit names the payer, so its own record or its attempt must report the draw.
-        """
+    def _select_restored_draws(self, event: AuditEvent) -> AuditEvent:
+        """Keep the charged draws. Up to version 0.8.0, `event` could list reserved ones too."""
         mask = [
-            (draw := self._machine.ledger.get_draw(draw_id)) is not None
-            and draw.state == "charged"
-            and (draw_id in payers or draw_id not in committed_ids)
+            (draw := self._machine.ledger.get_draw(draw_id)) is not None and draw.state == "charged"
             for draw_id in self._list_draw_ids(event)
         ]
         return replace(
@@ -207,7 +201,16 @@ class HistoryReader:
                 batch.append(saved)
                 size_bytes += len(saved[1].values)
         if unavailable_indexes:
-            return recovery.SealedReleases(b"", tuple(unavailable_indexes))
+            find_commit, prepared = (
+                self._machine.ledger.find_commit,
+                self._index_prepared_attempts(),
+            )
+            uncommitted_indexes = tuple(
+                index
+                for index in unavailable_indexes
+                if (key := releases[index].release_id) not in prepared and not find_commit(key)
+            )
+            return recovery.SealedReleases(b"", tuple(unavailable_indexes), uncommitted_indexes)
         sealer = self._sealer.get_sealer(batch[0][0])
         return recovery.SealedReleases(sealer.seal_batch([values for _, values in batch]))
 
@@ -217,8 +220,8 @@ class HistoryReader:
             network = decode_network_snapshot(release.network_snapshot)
         except DECODE_ERRORS:
             return None
-        event = self._find_event(release.commit_sequence, "commit", RESTORED_KIND)
-        if event is None or self._needs_repeat(event):
+        event = self._machine.ledger.find_commit(release.release_id)
+        if event is None or self._machine.restored_releases.needs_repeat(event):
             return None
         if (roster := find_roster(self._records, network.roster_id)) is None:
             return None

@@ -8,17 +8,17 @@ from msgspec.structs import replace
 from stickystats.consensus.interface import Group
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import (
+    MAX_BATCH_ATTEMPTS,
     Acknowledgement,
     BlockReason,
     Cancellation,
     DatasetOffer,
-    Decision,
     Status,
+    UnresolvedAttempt,
     get_last_cancellation_ids,
 )
 from stickystats.site.commit.limits import needs_sparse_floor
 from stickystats.site.commit.schema_fetcher import SchemaFetcher
-from stickystats.site.state.audit import decode_audit_event
 from stickystats.site.state.commands import RecordLogPosition, SaveCancellations
 from stickystats.site.state.machine import SiteMachine
 from stickystats.versions import PACKAGE_VERSION
@@ -26,8 +26,6 @@ from stickystats.versions import PACKAGE_VERSION
 STATUS_INTERVAL_MS = 1000.0
 # Used until the coordinator has acknowledged this leader and its latest event.
 PENDING_STATUS_INTERVAL_MS = 200.0
-# A cheating coordinator controls the size of a decision. An honest one needs about 100 bytes each.
-MAX_PROOF_BYTES = 8 * 2**20
 
 
 class Reporter:
@@ -43,6 +41,8 @@ class Reporter:
         self._lost_revocation_ids: tuple[bytes, ...] = ()
         self._proposed_entry: RecordLogPosition | None = None
         self._proposed_cancellations: tuple[Cancellation, ...] = ()
+        self._questions: tuple[UnresolvedAttempt, ...] = ()  # Of the latest status.
+        self.question_floors: dict[str, int] = {}  # By dataset. Like `Dataset.question_floor`.
         self.schema_fetcher = SchemaFetcher()
         self.offers: dict[str, DatasetOffer] | None = None  # `None` while their schemas arrive.
         self.acknowledgement: Acknowledgement | None = None
@@ -80,6 +80,7 @@ class Reporter:
         self.deadline_ms = now_ms + (
             PENDING_STATUS_INTERVAL_MS if is_pending else STATUS_INTERVAL_MS
         )
+        self._questions = self._list_questions(machine)
         charged = {name: format_amount(item.charged) for name, item in state.datasets.items()}
         last_attempt = max((item.get_last_attempt() for item in state.datasets.values()), default=0)
         return Status(
@@ -99,7 +100,8 @@ class Reporter:
             rollback_id=state.coordinator_rollback_id,
             is_position_checked=is_checked,
             log_position=state.log_position,
-            commit_proofs=self._find_commit_proofs(machine),
+            is_report=self._has_report(machine),
+            unresolved_attempts=self._questions,
             protocol_version=self._group.protocol_version,
             package_version=PACKAGE_VERSION,
             blocked_datasets=dict(blocked_datasets),
@@ -138,7 +140,6 @@ class Reporter:
             position,
             self.acknowledgement.replaced_position,
             number,
-            self.acknowledgement.open_attempts,
         )
         is_new = state.is_new_position(position) or number > state.confirmed_event_number
         if not is_new or entry == self._proposed_entry:
@@ -153,24 +154,31 @@ class Reporter:
         proposed, self._proposed_cancellations = self._proposed_cancellations, received
         return SaveCancellations(time_ms, received) if received not in ((), proposed) else None
 
-    def _find_commit_proofs(self, machine: SiteMachine) -> dict[int, Decision] | None:
-        """Return `None` until the fence is logged, since a delayed commit could still follow."""
+    def send_new_questions(self, machine: SiteMachine) -> None:
+        """Request a status if the latest one lacks an unresolved attempt."""
+        if not set(self._list_questions(machine)).issubset(self._questions):
+            self.request_status()
+
+    def _list_questions(self, machine: SiteMachine) -> tuple[UnresolvedAttempt, ...]:
+        if self.acknowledgement is None or not machine.is_serving:
+            return ()
+        floors, questions = self.acknowledgement.floors, []
+        for name, dataset in machine.state.datasets.items():
+            floor = max(floors.get(name, 0), self.question_floors.get(name, 0))
+            # A closed gate leaves a dataset's questions open, which must not keep out the others'.
+            max_count = max(1, MAX_BATCH_ATTEMPTS // len(machine.state.datasets))
+            questions += [
+                UnresolvedAttempt(name, number, dataset.attempts[number].release_id)
+                for number in sorted(dataset.list_unresolved_attempts(floor))[:max_count]
+            ]
+        return tuple(questions[:MAX_BATCH_ATTEMPTS])
+
+    def _has_report(self, machine: SiteMachine) -> bool:
+        """Return False until the fence is logged, since a delayed commit could still follow."""
         acknowledgement, state = self.acknowledgement, machine.state
-        if acknowledgement is None or acknowledgement.open_attempts is None:
-            return None
-        if state.log_position is None or state.is_fenced(acknowledgement.log_position):
-            return None
-        proofs, size_bytes, open_attempts = {}, 0, set(acknowledgement.open_attempts)
-        for dataset in state.datasets.values():
-            for number in sorted(dataset.attempts.keys() & open_attempts):
-                if (
-                    sequence := dataset.attempts[number].commit_sequence
-                ) and size_bytes < MAX_PROOF_BYTES:
-                    _, _, encoded = next(machine.audit.scan(sequence))
-                    size_bytes += len(encoded)
-                    if decision := decode_audit_event(encoded).decision:
-                        proofs[number] = decision
-        return proofs
+        if acknowledgement is None or not acknowledgement.needs_report:
+            return False
+        return state.log_position is not None and not state.is_fenced(acknowledgement.log_position)
 
     def notify_waiters(self, machine: SiteMachine) -> None:
         """An event is confirmed once the site could prove its loss to a rolled-back coordinator."""

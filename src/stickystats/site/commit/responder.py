@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from stickystats.protocol import messages
 from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare, Refusal
 from stickystats.site.commit import limits
-from stickystats.site.commit.aborts import get_abort_outcomes, list_unaudited_requests, plan_abort
+from stickystats.site.commit.aborts import list_unaudited_requests, plan_abort
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.replies import ReplySender, Route
 from stickystats.site.commit.sealing import ReplySealer
@@ -54,7 +54,6 @@ class _PendingCall:
     job_count: int = 0
     is_proposed: bool = False
     is_repeat: bool = False  # As in `PrepareAttempt`.
-    is_below_floor: bool = False  # As in `AbortAttempt`.
 
     def add_route(self, route: Route) -> None:
         """Every route keeps the first one's transmission, for `Reply.transmission`."""
@@ -114,15 +113,6 @@ class Responder:
                 return self._run_steps(pending, [plan_obstacle("predates_restore")])
             self._start_call(pending, call.body)
 
-    def abort_closed_attempts(self, floors: dict[str, int]) -> None:
-        """End the attempts that no call will end, after a drop or a rollback on either side."""
-        for name, dataset in self._machine.state.datasets.items():
-            numbers = dataset.list_unfinished_attempts(floors.get(name, 0))
-            keeps_charge = dict.fromkeys(numbers[: messages.MAX_BATCH_ATTEMPTS], True)
-            if keeps_charge and (call_id := b"floor of " + name.encode()) not in self._calls:
-                body = Abort(name, tuple(keeps_charge), keeps_charge)
-                self._start_call(_PendingCall(call_id, body, {}, is_below_floor=True))
-
     def start_repeat(self, body: Prepare) -> bool:
         """Compute the draws of the one restored release in `body`, and log the vote on it.
 
@@ -133,8 +123,9 @@ class Responder:
             return True
         if sum(pending.is_repeat for pending in self._calls.values()) >= MAX_PENDING_REPEATS:
             return False
-        restoration = self._machine.administration.restoration
-        dataset = restoration.copy_with_restored_rosters(dataset, request.release_id)
+        dataset = self._machine.restored_releases.copy_with_restored_rosters(
+            dataset, request.release_id
+        )
         step = self._planner.plan_request(dataset, body, request, self._get_time_ms())
         if step is None:
             return False
@@ -192,8 +183,7 @@ class Responder:
         if isinstance(body, Commit):
             pending.steps += _plan_commit(dataset, body, time_ms)
         else:
-            site = self._machine.name
-            pending.steps += plan_abort(site, dataset, body, time_ms, pending.is_below_floor)
+            pending.steps += plan_abort(dataset, body, time_ms)
         self._log_call(pending)
 
     def _start_jobs(self, pending: _PendingCall, body: Prepare, drafts: dict[int, Draft]) -> None:
@@ -247,7 +237,7 @@ class Responder:
             votes = _get_votes(dataset, body, self._machine.proofs)
             return replace(votes, time_ms=max(0, self._get_time_ms()))
         if isinstance(body, Abort):
-            return get_abort_outcomes(dataset, body)
+            return messages.Aborted()
         # The shares of a batch leave only once all of it is charged.
         if dataset is None or _get_states(dataset, body) != {"committed"}:
             return messages.NotPrepared()
@@ -259,7 +249,9 @@ class Responder:
 def _get_states(dataset: Dataset, call: Commit) -> set[str]:
     attempts = dataset.attempts
     return {
-        attempts[number].state if number in attempts and not dataset.is_closed(number) else "none"
+        attempts[number].state
+        if number in attempts and not dataset.is_forgotten(number)
+        else "none"
         for number in call.attempts
     }
 
@@ -277,26 +269,18 @@ def _plan_commit(dataset: Dataset, call: Commit, time_ms: int) -> list[CommitAtt
 def _get_votes(dataset: Dataset | None, call: Prepare, proofs: Proofs) -> messages.Votes:
     if dataset is None:
         return messages.Votes(dict.fromkeys(call.attempts, UNKNOWN_DATASET_REFUSAL))
-    refusals, postponed, void_predecessors = {}, [], []
+    refusals, postponed = {}, []
     signatures = [bytes(messages.VOTE_SIGNATURE_BYTES)] * len(call.requests)
     for index, request in enumerate(call.requests):
         attempt = dataset.attempts.get(number := request.attempt)
-        if dataset.is_closed(number):
+        if dataset.is_forgotten(number):
             refusals[number] = CLOSED_REFUSAL
         elif attempt is None:
             postponed.append(number)
         elif attempt.release_id not in (b"", request.release_id):
             refusals[number] = messages.REUSED_REFUSAL
+        elif attempt.refusal is not None:
+            refusals[number] = attempt.refusal
         else:
-            if attempt.refusal is not None:
-                refusals[number] = attempt.refusal
-            else:
-                signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
-            if request.supersedes and dataset.are_attempts_void(request.supersedes, number):
-                void_predecessors.append(number)
-    return messages.Votes(
-        refusals,
-        tuple(postponed),
-        tuple(void_predecessors),
-        signatures=b"".join(signatures),
-    )
+            signatures[index] = proofs.sign_vote(number, attempt.draw_ids)
+    return messages.Votes(refusals, tuple(postponed), b"".join(signatures))

@@ -233,7 +233,7 @@ class DrawWorkers:
             if dataset.has_vote(entry.attempt):
                 return True
             snapshot = dataset.snapshots.get(entry.snapshot)
-            if snapshot and snapshot.is_retired and not entry.signed_attempt:
+            if snapshot and snapshot.is_retired and not entry.is_vote_lost:
                 return True  # The vote will be no, and the erasure waits for the scan.
         return not self._replica.is_job_needed(task.job)
 

@@ -11,12 +11,11 @@ import msgspec
 from msgspec.structs import astuple
 
 from stickystats.consensus.interface import Records
-from stickystats.protocol.messages import Decision, Position, encode
+from stickystats.protocol.messages import DecisionRecord, Position, StoredDecision, encode
 from stickystats.site.state.model import SiteState
 
 AUDIT_PREFIX = b"a"
 HASH_SIZE_BYTES = 32
-UNPUBLISHED_KIND = "unpublished"  # Follows the commit of an attempt that has no document.
 LOST_TIME_KIND = "time_unaccounted"
 
 
@@ -35,7 +34,8 @@ class AuditEvent(
     snapshot: str = ""
     definitions: tuple[bytes, ...] = ()
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
-    decision: Decision | None = None  # Of a commit. Versions up to 0.6.0 recorded none.
+    stored_decision: StoredDecision | None = None
+    decision: DecisionRecord | None = None  # Of a commit, or of a restored release.
 
 
 decode_audit_event = msgspec.msgpack.Decoder(AuditEvent).decode
@@ -54,7 +54,7 @@ class AuditTrail:
 
     def append(self, event: AuditEvent) -> None:
         state = self._state
-        if event.decision is None:
+        if event.decision is None and event.stored_decision is None:
             # Without its empty last fields, an event has the bytes that earlier versions hashed.
             encoded = encode(astuple(event)[: -1 if event.restricted_ids else -2])
         else:

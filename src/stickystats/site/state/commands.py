@@ -9,15 +9,13 @@ from stickystats.privacy.amounts import Unit
 from stickystats.protocol.messages import (
     Cancellation,
     DatasetView,
-    Decision,
+    DecisionRecord,
     LogPosition,
     Message,
     Name,
-    NumberRanges,
     Position,
     Refusal,
     ReleaseOrigin,
-    SignedPayers,
     SparseFloor,
 )
 from stickystats.protocol.roster import Member, Roster
@@ -43,10 +41,6 @@ class DatasetCommand(Message, frozen=True):
 class PinRoster(DatasetCommand, frozen=True, tag=2):
     roster: Roster
     is_restored: bool = False  # Only the coordinator claims that the steward approved it.
-
-
-class PinTransitionalRoster(PinRoster, frozen=True, tag=131):
-    """The roster only finishes the releases in progress, so no setting may come to refer to it."""
 
 
 class ApproveSchemas(DatasetCommand, frozen=True, tag=3):
@@ -107,9 +101,6 @@ class RestoreCharges(DatasetCommand, frozen=True, tag=8):
     origin: ReleaseOrigin | None = None
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `charges`.
     roster_id: bytes = b""
-    payers: SignedPayers = msgspec.field(default_factory=dict)
-    # Of an attempt in doubt. It proves the site's later commit.
-    decision: Decision | None = None
 
     @property
     def definitions(self) -> tuple[bytes, ...]:
@@ -149,19 +140,15 @@ class Resume(Message, frozen=True, tag=9):
 
     position: Position
     datasets: dict[str, DatasetView]
-    # By attempt number: the draws that this site may have committed, which it only reserves.
-    open_attempts: dict[int, RestoreCharges] = msgspec.field(default_factory=dict)
     # By dataset. A second rollback, during the restore, must not resume with fewer charges.
     expected_charged: dict[str, str] = msgspec.field(default_factory=dict)
-    closed_ranges: dict[str, NumberRanges] = msgspec.field(default_factory=dict)  # By dataset.
     # Views that the coordinator may not have logged, oldest first. See `sort_views`.
     unconfirmed_views: tuple[tuple[str, DatasetView], ...] = ()
-    # These keep their votes, and other closed attempts are refunded. With `None`, all keep them.
-    superseded_attempts: tuple[int, ...] | None = None
-    rollback_id: bytes | None = None  # The coordinator's, when `open_attempts` were read.
     # Like `expected_charged`, for the approvals.
     expected_roster_ids: tuple[bytes, ...] = ()
     expected_schema_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    # By dataset; as in `Dataset`.
+    awaited_snapshots: dict[str, dict[int, str]] = msgspec.field(default_factory=dict)
 
 
 class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
@@ -191,7 +178,6 @@ class ReplaceKeys(Message, frozen=True, tag=21):
 StewardCommand = (
     CreateDataset
     | PinRoster
-    | PinTransitionalRoster
     | ApproveSchemas
     | SetBudget
     | UpdatePolicy
@@ -256,29 +242,23 @@ class PrepareAttempt(AttemptEntry, frozen=True, tag=3):
     release_id: bytes
     analyst: str
     purpose: str
-    supersedes: tuple[int, ...]
     roster_id: bytes = b""
     snapshot: str = ""
     draws: tuple[RequestedDraw, ...] = ()
     refusal: Refusal | None = None  # A cause that the leader found before it proposed the entry.
     network_snapshot: bytes = b""  # As in the call, if `UsedNetworks` has no record of it.
-    # `attempt` or one of `supersedes`, if this site's signature proves a yes vote on `draws`.
-    signed_attempt: int = 0
+    is_vote_lost: bool = False  # This site's signature proves a yes vote on `draws`.
     is_repeat: bool = False  # It opens no attempt; see `Restoration.repeat_release`.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`, for `draws`.
     coordinator_day: int = 0  # On the coordinator's clock; see `spending`.
 
 
 class CommitAttempt(AttemptEntry, frozen=True, tag=4):
-    decision: Decision | None = None
+    decision: DecisionRecord | None = None
 
 
 class AbortAttempt(AttemptEntry, frozen=True, tag=5):
-    keeps_charge: bool | None = None
     floor: int = 0
-    is_below_floor: bool = False  # The coordinator closed the attempt, and sent no abort.
-    is_reopened: bool = False  # See `Abort.reopened_attempts`.
-    payers: SignedPayers = msgspec.field(default_factory=dict)
 
 
 AnyAttemptEntry = PrepareAttempt | CommitAttempt | AbortAttempt
@@ -331,7 +311,6 @@ class RecordLogPosition(Entry, frozen=True, tag=70):
     log_position: LogPosition | None
     replaced_position: LogPosition | None
     event_number: int  # The latest of this site's events in the log up to `log_position`.
-    open_attempts: tuple[int, ...] | None = None
 
 
 class RecordHour(Entry, frozen=True, tag=51):

@@ -32,8 +32,8 @@ DrawEvent = Literal["reserve", "charge", "refund"]
 DRAW_TRANSITIONS: dict[DrawState, dict[DrawEvent, DrawState]] = {
     # It costs nothing, and its values are kept for a later yes vote. A new draw starts here too.
     "refunded": {"reserve": "reserved"},
-    # It waits for its holders: the attempts that are prepared or in doubt. The first to commit
-    # charges it, and the last to abort refunds it.
+    # It waits for its holders, the prepared attempts. The first to commit charges it, and the
+    # last to abort refunds it.
     "reserved": {"charge": "charged", "refund": "refunded"},
     "charged": {},
 }
@@ -77,8 +77,6 @@ class DrawLedger:
             for attempt in dataset.attempts.values():
                 if attempt.state == "prepared":
                     self.hold_draws(set(attempt.draw_ids))
-            for draw_ids in dataset.in_doubt_draws.values():
-                self.hold_draws(draw_ids)
 
     def get_draw(self, draw_id: bytes) -> Draw | None:
         record = self._records.get(DRAW_PREFIX + draw_id)
@@ -202,14 +200,10 @@ class DrawLedger:
             draws.append((draw_id, draw))
         return draws
 
-    def put_draw(self, draw_id: bytes, draw: Draw) -> None:
-        self._records.put(DRAW_PREFIX + draw_id, encode(draw))
-
-    def reserve_restored_draw(
-        self, dataset_name: str, draw_id: bytes, snapshot: str, cost: str, day: int | None = None
-    ) -> Draw:
-        """Return the draw, reserved whatever the total, unless it is charged. The caller saves."""
-        draw = self.get_draw(draw_id) or Draw(dataset_name, snapshot, cost, "refunded", 0, b"")
+    def restore_charge(self, name: str, draw_id: bytes, snapshot: str, cost: str, day: int) -> int:
+        """Mark a draw as charged on `day`, whatever the total. Return the amount that this adds."""
+        dataset = self._state.datasets[name]
+        draw = self.get_draw(draw_id) or Draw(name, snapshot, cost, "refunded", 0, b"")
         if draw.state == "refunded":
-            self._advance_draws(self._state.datasets[dataset_name], [draw], "reserve", day)
-        return draw
+            self._advance_draws(dataset, [draw], "reserve", day)
+        return self.settle_draws(dataset, [(draw_id, draw)], "charge")

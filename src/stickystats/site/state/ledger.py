@@ -10,18 +10,23 @@ from stickystats.consensus.interface import Records
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import (
     REPLACED_ROSTER_REFUSAL,
-    Decision,
+    DecisionRecord,
     Refusal,
 )
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
-from stickystats.site.state.audit import UNPUBLISHED_KIND, AuditEvent, AuditTrail
+from stickystats.site.state.audit import AuditEvent, AuditTrail
 from stickystats.site.state.commands import (
     AbortAttempt,
+    AttemptEntry,
     CommitAttempt,
     PrepareAttempt,
 )
-from stickystats.site.state.draws import DrawLedger, are_draws_charged, check_saved_costs
-from stickystats.site.state.floors import raise_floor
+from stickystats.site.state.draws import (
+    DrawLedger,
+    RequestedDraws,
+    are_draws_charged,
+    check_saved_costs,
+)
 from stickystats.site.state.model import Attempt, Dataset, SiteState
 from stickystats.site.state.policy import (
     ABORTED_REFUSAL,
@@ -32,26 +37,29 @@ from stickystats.site.state.policy import (
     check_budget,
     check_policy,
     check_pooled_output,
+    exceeds_limit,
 )
-from stickystats.site.state.recovery.doubts import Doubts
 from stickystats.site.state.rosters import read_roster
 from stickystats.site.state.transitions import (
     ATTEMPT_TRANSITIONS,
     AttemptEvent,
-    DoubtEvent,
 )
+
+COMMIT_PREFIX = b"c"  # By release id: the sequence of its commit, or else of its restore.
 
 _get_draw_id, _get_definition = attrgetter("draw_id"), attrgetter("definition")
 
 
 def _advance_attempt(dataset: Dataset, number: int, event: AttemptEvent) -> Attempt | None:
     """Return the attempt in its next state, or `None` if its state does not allow `event`."""
-    attempt = dataset.attempts.get(number)
+    attempt, is_forgotten = dataset.attempts.get(number), dataset.is_forgotten(number)
     state = ATTEMPT_TRANSITIONS[None if attempt is None else attempt.state].get(event)
-    if state is None or dataset.is_forgotten(number):
+    if state is None or (attempt is None and is_forgotten):
         return None
     if attempt is None:
         attempt = dataset.attempts[number] = Attempt(state)
+    elif is_forgotten:
+        del dataset.attempts[number]
     attempt.state = state
     return attempt
 
@@ -60,21 +68,25 @@ class Ledger(DrawLedger):
     def __init__(self, state: SiteState, records: Records, audit: AuditTrail) -> None:
         super().__init__(state, records, audit)
         self._read_roster = partial(read_roster, records)
-        self.doubts = Doubts(state, records, audit, self)
 
-    def inherits_vote(self, dataset: Dataset, entry: PrepareAttempt) -> bool:
-        """Return whether `entry` supersedes an attempt with a yes vote on the same draws.
+    def find_commit(self, release_id: bytes) -> AuditEvent | None:
+        """Return the event of the release's commit, or else of its restore."""
+        record = self._records.get(COMMIT_PREFIX + release_id)
+        return None if record is None else self._audit.find_event(int.from_bytes(record))
 
-        Other sites may have committed that attempt, so a refusal now would leave them charged for
-        a release that nobody gets.
+    def append_commit(self, event: AuditEvent) -> None:
+        self._audit.append(event)
+        self._records.put(COMMIT_PREFIX + event.release_id, self._state.sequence.to_bytes(8))
+
+    def awaits_outcome(self, dataset: Dataset, entry: PrepareAttempt, added_cost: int) -> bool:
+        """Return whether a limit refuses `entry`, and an older attempt may no longer hold its part.
+
+        Only older ones count, so that two sites cannot wait for each other.
         """
-        if not entry.supersedes:
-            return False
-        draw_ids = tuple(draw.draw_id for draw in entry.draws)
-        return entry.roster_id in dataset.roster_versions and any(
-            attempt.state != "aborted" and attempt.draw_ids == draw_ids
-            for attempt in map(dataset.attempts.get, entry.supersedes)
-            if attempt is not None
+        day = entry.time_ms // MILLISECONDS_PER_DAY
+        numbers = dataset.list_unresolved_attempts(entry.floor)
+        return any(number < entry.attempt for number in numbers) and exceeds_limit(
+            dataset, added_cost, day
         )
 
     def check_request(
@@ -105,15 +117,15 @@ class Ledger(DrawLedger):
         dataset.latest_day = max(dataset.latest_day, self._state.get_day())
         dataset.coordinator_day = entry.coordinator_day
         draws, added_cost = self.read_request(entry)
-        refusal = check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
+        refusal = self._decide_vote(dataset, entry, draws, added_cost)
+        if refusal and not entry.refusal and self.awaits_outcome(dataset, entry, added_cost):
+            return
         cost = self._reserve_draws(dataset, entry, draws) if refusal is None else 0
-        is_inherited = any(map(dataset.is_attempt_charged, entry.supersedes))
         attempt = _advance_attempt(dataset, entry.attempt, "vote_no" if refusal else "vote_yes")
         assert attempt is not None
         attempt.release_id, attempt.roster_id = entry.release_id, entry.roster_id
         attempt.snapshot, attempt.draw_ids = entry.snapshot, tuple(map(_get_draw_id, entry.draws))
-        attempt.refusal, attempt.is_charge_inherited = refusal, is_inherited
-        attempt.restricted_ids = entry.restricted_ids
+        attempt.refusal, attempt.restricted_ids = refusal, entry.restricted_ids
         self._audit.append(
             AuditEvent(
                 "prepare" if refusal is None else "refuse",
@@ -130,19 +142,13 @@ class Ledger(DrawLedger):
                 entry.restricted_ids,
             )
         )
-        attempt.vote_sequence = self._state.sequence
-        for number in entry.supersedes:
-            if number < entry.attempt:
-                self.abort_attempt(entry.dataset, number, "superseded")
-                if number in dataset.in_doubt_draws:
-                    self.doubts.inherit_doubt(entry, number)
         if entry.floor > dataset.floor:
-            raise_floor(self, self._state, entry.dataset, min(entry.floor, entry.attempt))
+            dataset.raise_floor(min(entry.floor, entry.attempt))
 
     def save_charged_values(self, dataset: Dataset, entry: PrepareAttempt) -> Refusal | None:
         """Save the values of `entry`, whose draws are all charged, unless a vote on it is no."""
         draws, added_cost = self.read_request(entry)
-        refusal = check_saved_costs(draws) or self._decide_vote(dataset, entry, added_cost)
+        refusal = self._decide_vote(dataset, entry, draws, added_cost)
         if refusal or not are_draws_charged(draws):
             return refusal or ABORTED_REFUSAL
         self._reserve_draws(dataset, entry, draws)
@@ -153,73 +159,40 @@ class Ledger(DrawLedger):
         if (attempt := _advance_attempt(dataset, entry.attempt, "commit")) is None:
             return
         cost = self.settle_draws(dataset, self.release_draws(attempt.draw_ids), "charge")
-        name, number, decision = entry.dataset, entry.attempt, entry.decision
-        payer = "" if decision is None else decision.payer
-        self._append_outcome("commit", name, number, attempt, cost, "", payer, decision)
-        attempt.commit_sequence = 0 if decision is None else self._state.sequence
-        if entry.attempt in dataset.in_doubt_draws:
-            self.doubts.resolve_doubt(entry.dataset, entry.attempt, "committed")
+        self.append_commit(self._create_outcome("commit", entry, attempt, cost, entry.decision))
 
-    def abort(self, entry: AbortAttempt) -> None:
-        if entry.is_below_floor:
-            self.doubts.restore_closed_release(self._state.datasets[entry.dataset], entry.attempt)
-        if entry.is_reopened:
-            self.doubts.add_cold_start_doubt(entry.dataset, entry.attempt, entry.payers)
-        self.abort_attempt(entry.dataset, entry.attempt, "")
-        attempt = self._state.datasets[entry.dataset].attempts.get(entry.attempt)
-        if (
-            attempt
-            and attempt.state == "committed"
-            and not attempt.is_unpublished
-            and not entry.is_below_floor
-        ):
-            attempt.is_unpublished, detail = True, "the coordinator ended it after the commit"
-            self._append_outcome(UNPUBLISHED_KIND, entry.dataset, entry.attempt, attempt, 0, detail)
-        in_doubt_draws = self._state.datasets[entry.dataset].in_doubt_draws
-        if entry.keeps_charge is not None and entry.attempt in in_doubt_draws:
-            event: DoubtEvent = "abort_with_charge" if entry.keeps_charge else "abort_with_refund"
-            self.doubts.resolve_doubt(entry.dataset, entry.attempt, event)
-        raise_floor(self, self._state, entry.dataset, min(entry.floor, entry.attempt))
+    def abort(self, dataset: Dataset, entry: AbortAttempt) -> None:
+        is_tombstone = entry.attempt not in dataset.attempts
+        if (attempt := _advance_attempt(dataset, entry.attempt, "abort")) is not None:
+            attempt.refusal = ABORTED_REFUSAL
+            if not is_tombstone:
+                cost = self.refund_draws(dataset, self.release_draws(attempt.draw_ids))
+                self._audit.append(self._create_outcome("abort", entry, attempt, cost))
+        dataset.raise_floor(min(entry.floor, entry.attempt))
 
     def _decide_vote(
-        self, dataset: Dataset, entry: PrepareAttempt, added_cost: int
+        self, dataset: Dataset, entry: PrepareAttempt, draws: RequestedDraws, added_cost: int
     ) -> Refusal | None:
-        if entry.supersedes and self.inherits_vote(dataset, entry):
-            return None
-        if entry.refusal is not None:
-            return entry.refusal
-        if entry.signed_attempt:
-            return None if self.doubts.has_lost_vote(dataset, entry) else ABORTED_REFUSAL
-        if entry.attempt in dataset.in_doubt_refusals:
-            return dataset.in_doubt_refusals[entry.attempt]
+        if refusal := check_saved_costs(draws) or entry.refusal:
+            return refusal
+        if entry.is_vote_lost:  # Its restore has charged the draws, so that yes still binds.
+            return None if are_draws_charged(draws) else ABORTED_REFUSAL
         if dataset.drifted_hosts:
             return DRIFT_REFUSAL
         return self.check_request(dataset, entry, added_cost)
 
-    def abort_attempt(self, dataset_name: str, number: int, detail: str) -> None:
-        dataset = self._state.datasets[dataset_name]
-        dataset.in_doubt_releases.pop(number, None)
-        is_tombstone = number not in dataset.attempts
-        if (attempt := _advance_attempt(dataset, number, "abort")) is None:
-            return
-        attempt.refusal = ABORTED_REFUSAL
-        if not is_tombstone:
-            cost = self.refund_draws(dataset, self.release_draws(attempt.draw_ids))
-            self._append_outcome("abort", dataset_name, number, attempt, cost, detail)
-
-    def _append_outcome(
+    def _create_outcome(
         self,
         kind: str,
-        dataset_name: str,
-        number: int,
+        entry: AttemptEntry,
         attempt: Attempt,
         cost: int,
-        detail: str,
-        payer: str = "",
-        decision: Decision | None = None,
-    ) -> None:
-        time_ms, amount = self._state.time_ms, format_amount(cost)
-        fields = (kind, time_ms, dataset_name, detail, number, attempt.release_id, amount)
-        self._audit.append(
-            AuditEvent(*fields, payer, restricted_ids=attempt.restricted_ids, decision=decision)
+        decision: DecisionRecord | None = None,
+    ) -> AuditEvent:
+        return AuditEvent(
+            *(kind, self._state.time_ms, entry.dataset, "", entry.attempt, attempt.release_id),
+            cost=format_amount(cost),
+            analyst="" if decision is None else decision.payer,
+            restricted_ids=attempt.restricted_ids,
+            decision=decision,
         )

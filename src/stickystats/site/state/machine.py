@@ -47,6 +47,7 @@ class SiteMachine:
         self.administration = Administration(
             self.state, records, self.audit, self.ledger, name, keys
         )
+        self.restored_releases = self.administration.restoration.releases
         self._check_noise_key()
 
     @property
@@ -95,11 +96,8 @@ class SiteMachine:
                 self.administration.restoration.record_restore(entry)
             case commands.RecordColdStart() if state.key_check_value:
                 state.is_cold_start_unchecked = True
-                self.ledger.doubts.record_cold_start()
             case commands.RecordLogPosition():
-                if self._accept_log_position(
-                    entry.log_position, entry.replaced_position, entry.open_attempts
-                ):
+                if self._accept_log_position(entry.log_position, entry.replaced_position):
                     number = max(state.confirmed_event_number, entry.event_number)
                     state.confirmed_event_number = number
             case commands.CheckCoordinator():
@@ -133,20 +131,19 @@ class SiteMachine:
                     self.networks.record_network(entry.network_snapshot)
                 dataset = state.datasets[entry.dataset]
                 if entry.is_repeat:
-                    self.administration.restoration.repeat_release(dataset, entry)
+                    self.restored_releases.repeat_release(dataset, entry)
                 else:
                     ledger.prepare(dataset, entry)
             elif type(entry) is commands.CommitAttempt:
                 ledger.commit(state.datasets[entry.dataset], entry)
             else:
                 assert isinstance(entry, commands.AbortAttempt)
-                ledger.abort(entry)
+                ledger.abort(state.datasets[entry.dataset], entry)
 
     def _accept_log_position(
         self,
         position: LogPosition | None,
         replaced_position: LogPosition | None = None,
-        open_attempts: tuple[int, ...] | None = None,
     ) -> bool:
         # The check runs in the log, because a call's scan can end after a new fence was logged.
         if self.state.is_fenced(position, replaced_position):
@@ -154,7 +151,8 @@ class SiteMachine:
         if self.state.is_new_position(position):
             previous, self.state.log_position = self.state.log_position, position
             if position and position.epoch != (previous.epoch if previous else 0):
-                self.ledger.doubts.start_epoch(open_attempts)
+                for dataset in self.state.datasets.values():
+                    dataset.raise_question_floor()
         return True
 
     def _save_cancellations(self, cancellations: Iterable[Cancellation]) -> None:

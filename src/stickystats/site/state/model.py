@@ -1,6 +1,5 @@
 """The bounded part of a site's replicated state. Draws and the audit trail are records."""
 
-from bisect import bisect_left
 from itertools import filterfalse
 from typing import NamedTuple
 
@@ -11,11 +10,9 @@ from stickystats.protocol.messages import (
     CancellationLists,
     DatasetView,
     LogPosition,
-    NumberRanges,
     Policy,
     Position,
     Refusal,
-    SignedPayers,
     SnapshotView,
     SparseFloor,
 )
@@ -52,12 +49,7 @@ class Attempt(msgspec.Struct, forbid_unknown_fields=True):
     snapshot: str = ""
     draw_ids: tuple[bytes, ...] = ()
     refusal: Refusal | None = None
-    # An attempt that this one supersedes, or its own lost commit, has charged its draws.
-    is_charge_inherited: bool = False
-    is_unpublished: bool = False  # The coordinator has aborted it after this site's commit.
     restricted_ids: tuple[bytes, ...] = ()  # As `Restriction.statistic_ids`.
-    commit_sequence: int = 0  # Of the audit event with its `Decision`, if it has one.
-    vote_sequence: int = 0  # Of the audit event with its vote. 0 before version 0.8.0.
 
 
 class SpendingTime(NamedTuple):
@@ -88,12 +80,8 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     floor: int = 0
     sparse_floor: int = 0  # As `floor`, for all numbers but `open_numbers`.
     open_numbers: dict[int, None] = {}
-    attempts: dict[int, Attempt] = {}
-    # The draws of attempts whose commit a rollback may have lost, reserved until the outcome.
-    in_doubt_draws: dict[int, tuple[bytes, ...]] = {}
-    # They replace the no votes and tombstones that a rollback lost, until `floor` passes them.
-    # Otherwise a deposed coordinator leader could have a refused attempt prepared and charged.
-    closed_ranges: NumberRanges = ()
+    attempts: dict[int, Attempt] = {}  # Below `floor`, only prepared ones.
+    question_floor: int = 0  # The site asks about its prepared attempts below this too.
     # A restore pinned a roster from the coordinator. A later approval does not clear this, since
     # an offer marks only the keys that differ from that roster's.
     has_unconfirmed_roster: bool = False
@@ -102,8 +90,6 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     withdrawal_id: bytes = b""  # That of the latest publication with `retire_previous`.
     are_sources_lost: bool = False  # A rollback lost the publication of the current snapshot.
     has_unaccounted_time: bool = False  # Both sides were rolled back, so charges may be missing.
-    # No votes on attempts in doubt. Each stands, unless it followed a yes that the rollback lost.
-    in_doubt_refusals: dict[int, Refusal] = {}
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
     lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
@@ -113,10 +99,9 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     total_excess: int = 0  # What `lower_total` could not subtract yet. Each refund goes to it.
     coordinator_day: int = 0  # Of the latest `PrepareAttempt`.
     published_ms: int = 0  # Of the latest publication. It ascends even if the clock steps back.
-    # The encoded `RestoreCharges` of each attempt in doubt that is neither aborted nor superseded.
-    in_doubt_releases: dict[int, bytes] = {}
+    # By attempt: the snapshot of each decided release that was open at the latest restore.
+    awaited_snapshots: dict[int, str] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
-    in_doubt_payers: dict[int, SignedPayers] = {}  # For `in_doubt_draws`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -130,48 +115,51 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
         is_below_sparse_floor = number < self.sparse_floor and number not in self.open_numbers
         return number < self.floor or is_below_sparse_floor
 
-    def is_closed(self, number: int) -> bool:
-        return self.is_forgotten(number) or self.is_closed_by_restore(number)
+    def is_prepared(self, number: int) -> bool:
+        return number in self.attempts and self.attempts[number].state == "prepared"
 
     def has_vote(self, number: int) -> bool:
-        return number in self.attempts or self.is_closed(number)
-
-    def is_closed_by_restore(self, number: int) -> bool:
-        """Return whether `number` is in a closed range, and has no outcome at this site."""
-        index = bisect_left(self.closed_ranges, (number + 1,))
-        if index == 0 or number > self.closed_ranges[index - 1][1]:
-            return False
-        return number not in self.attempts or self.attempts[number].state == "prepared"
+        return number in self.attempts or self.is_forgotten(number)
 
     def get_last_attempt(self) -> int:
-        last_closed = self.closed_ranges[-1][1] if self.closed_ranges else 0
-        return max(max(self.attempts, default=self.floor), last_closed, self.sparse_floor - 1)
+        return max(self.floor, self.sparse_floor - 1, *self.attempts)
 
-    def is_attempt_charged(self, number: int) -> bool:
-        """Return whether the attempt's draws stay charged even if the coordinator refuses it."""
-        attempt = self.attempts.get(number)
-        return attempt is not None and (attempt.state == "committed" or attempt.is_charge_inherited)
+    def list_awaited_snapshots(self, floor: int) -> list[str]:
+        """Return those whose rows an open release needs, since a rollback lost its values here."""
+        items = self.awaited_snapshots.items()
+        names = {name for number, name in items if number >= floor and not self.has_vote(number)}
+        return [name for name, it in self.snapshots.items() if name in names and not it.is_retired]
 
-    def are_attempts_void(self, numbers: tuple[int, ...], successor: int) -> bool:
-        """Return whether this site's shares of `numbers` have not left, and never will."""
-        attempts = [self.attempts.get(number) for number in (*numbers, successor)]
-        return all(
-            attempt is not None
-            and not attempt.is_charge_inherited
-            and number not in self.in_doubt_draws
-            and (attempt.state == "aborted" or number == successor)
-            for number, attempt in zip((*numbers, successor), attempts, strict=True)
-        )
+    def raise_question_floor(self) -> None:
+        """Call after an event that can make the site miss the end of the attempts that it has."""
+        self.question_floor = self.get_last_attempt() + 1
+
+    def list_unresolved_attempts(self, floor: int) -> list[int]:
+        """Return the prepared attempts that no call may end, given the coordinator's `floor`."""
+        return self.list_unfinished_attempts(max(floor, self.floor, self.question_floor))
 
     def list_unfinished_attempts(self, floor: int) -> list[int]:
         """Return the numbers below `floor` that still hold a reservation."""
-        numbers = [number for number, item in self.attempts.items() if item.state == "prepared"]
-        return [number for number in (*numbers, *self.in_doubt_draws) if number < floor]
+        return [
+            key for key, item in self.attempts.items() if key < floor and item.state == "prepared"
+        ]
 
     def list_forgettable_attempts(self, floor: SparseFloor) -> list[int]:
         """Return the numbers in `attempts` that `floor` closes, and that hold no reservation."""
         kept_numbers = self._find_kept_numbers(floor)
         return [item for item in self.attempts if item < floor.number and item not in kept_numbers]
+
+    def raise_floor(self, floor: int) -> None:
+        """Forget closed attempts. `floor` then stands for all of their tombstones.
+
+        It refunds nothing: a prepared attempt stays until the coordinator says how it ended.
+        """
+        numbers = range(self.floor, floor)
+        for number in list(numbers if len(numbers) < len(self.attempts) else self.attempts):
+            attempt = self.attempts.get(number)
+            if attempt is not None and number < floor and attempt.state != "prepared":
+                del self.attempts[number]
+        self.floor = max(self.floor, floor)
 
     def raise_sparse_floor(self, floor: SparseFloor) -> None:
         """A number that is forgotten stays so, whatever a later `floor` lists as open."""
@@ -253,9 +241,6 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
-    cold_start_sequence: int = 0  # Old disks can have lost the commit of any vote up to this one.
-    # Those that were open at an epoch while the site was stopped, for a `Resume` from before it.
-    epoch_attempts: tuple[int, ...] | None = None
     cancellations: CancellationLists = {}  # Kept like `revocation_ids`.
 
     def is_fenced(

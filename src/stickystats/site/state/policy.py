@@ -83,3 +83,11 @@ def check_budget(dataset: Dataset, added_cost: int) -> Refusal | None:
         "budget_exceeded",
         f"needs {dataset.unit} {format_amount(added_cost)}, has {format_amount(remaining)} left",
     )
+
+
+def exceeds_limit(dataset: Dataset, added_cost: int, day: int) -> bool:
+    """Return whether the total or the period cap lacks `added_cost`, which a refund can change."""
+    spending = get_period_spending(dataset, day)
+    return dataset.charged + dataset.reserved + added_cost > dataset.total or bool(
+        check_period_cap(dataset.policy, dataset.unit, added_cost, spending)
+    )

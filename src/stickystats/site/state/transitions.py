@@ -5,7 +5,8 @@ files, the scan, and any delay for events. If nothing in `VOTE_TRANSITIONS` inte
 then logs the draws, and the ledger votes. From there on the attempt follows `ATTEMPT_TRANSITIONS`.
 It holds its draws from its yes vote until it commits or aborts.
 
-`DOUBT_TRANSITIONS` runs beside that table, and only after a rollback.
+No floor and no fence ends a prepared attempt. If no call may come, the site asks the coordinator,
+and commits it if a decision exists.
 """
 
 from typing import Literal
@@ -15,7 +16,7 @@ Obstacle = Literal[
     "network_unknown",
     "validation_pending",
     "predates_restore",
-    "period_cap_reserved",
+    "limit_reserved",
     "job_incomplete",
     "protocol_outdated",
     "store_lost",
@@ -25,22 +26,13 @@ Obstacle = Literal[
 ]
 AttemptState = Literal["prepared", "committed", "aborted"]
 AttemptEvent = Literal["vote_yes", "vote_no", "commit", "abort"]
-DoubtEvent = Literal[
-    "committed",
-    "abort_with_charge",
-    "abort_with_refund",
-    "closed_without_call",
-    "restored_again",
-    "successor_charged",
-    "successor_in_doubt",
-]
 
 # A postponed vote logs nothing, and the coordinator asks again in another batch.
 _ANY_VOTE: dict[Obstacle, Literal["postponed", "refused"]] = {
     "network_unknown": "postponed",  # The call has only the digest of the network snapshot.
     "validation_pending": "postponed",  # A worker process is checking the request.
     "predates_restore": "postponed",  # The call can lack the signature of a lost yes vote.
-    "period_cap_reserved": "postponed",  # An abort that is in progress may free enough of it.
+    "limit_reserved": "postponed",  # An abort may free enough of the total or the period cap.
     "job_incomplete": "postponed",  # This replica lacks the store, the vocabulary or a worker.
     "drifted": "refused",
     "codes_undotted": "refused",
@@ -62,17 +54,4 @@ ATTEMPT_TRANSITIONS: dict[AttemptState | None, dict[AttemptEvent, AttemptState]]
     # Both are final. Otherwise a cheating coordinator could get the values and the refund.
     "committed": {},
     "aborted": {},
-}
-
-# An attempt is in doubt if a rollback may have lost its commit: a restore lists it as decided, or
-# an abort reopens a vote from before a cold start. It holds its draws until one of these events,
-# which charges or refunds them. A successor that is neither charged nor in doubt inherits it.
-DOUBT_TRANSITIONS: dict[DoubtEvent, Literal["charge", "refund"]] = {
-    "committed": "charge",
-    "abort_with_charge": "charge",  # Every other site has charged, so the replies could open.
-    "abort_with_refund": "refund",
-    "closed_without_call": "charge",  # By a floor or an epoch. A refusal would have sent an abort.
-    "restored_again": "refund",  # That restore lists the attempts that are still in doubt.
-    "successor_charged": "charge",
-    "successor_in_doubt": "refund",  # The successor holds the same draws.
 }

@@ -1,7 +1,7 @@
 """The bodies that report an error, or that a call has no result yet."""
 
 from collections.abc import Sequence
-from typing import Literal, NotRequired, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 from stickystats.coordinator.api.bodies.fields import (
     Id,
@@ -23,6 +23,8 @@ class Problem(TypedDict):
     detail: str
     sites: NotRequired[Sequence[str]]
     earlier: NotRequired[EarlierRelease]
+    is_charged: NotRequired[bool]
+    request: NotRequired[dict[str, Any]]
 
 
 class OpenRelease(TypedDict):

@@ -37,11 +37,11 @@ from stickystats.coordinator.state.admission.saved_release_lookup import (
     find_earlier_release,
     select_newest_release,
 )
-from stickystats.coordinator.state.archive import Archive, Saved
+from stickystats.coordinator.state.archive import Archive, Saved, Unpublished
 from stickystats.coordinator.state.commands import Admit, RecordEquivalentNetwork
-from stickystats.coordinator.state.drops.redirects import follow_source
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import Refused, Request, get_source_digest
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.registry.returning_rosters import (
     find_active_equivalent,
     list_equivalent_networks,
@@ -206,11 +206,13 @@ def create_estimate(
             else:
                 unpaid_costs[statistic_id] = statistic_cost
         refusals = []
-        if not isinstance(release, Saved):
+        if isinstance(release, Unpublished):
+            refusals.append(admission.unpublished.get_refusal(release))
+        elif not isinstance(release, Saved):
             earlier = find_earlier_release(machine.archive, request)
             earlier = select_newest_release(machine.archive, earlier, sufficient_digests)
             demand = admission.ledger.get_demand(request)
-            cost = demand.quota.get_maximum()  # Different sites can pay different statistics.
+            cost = demand.uncharged.get_maximum()  # Different sites can pay different statistics.
             # An equal request that holds a reservation is joined without another admission.
             if not (isinstance(release, Request) and release.attempt):
                 refusals += _find_admission_refusals(machine, command, request, demand)

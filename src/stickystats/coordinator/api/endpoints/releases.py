@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from contextlib import suppress
 from functools import lru_cache
 from urllib.parse import urlencode
 
@@ -12,6 +13,8 @@ from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.bodies.outcomes import OpenRelease
 from stickystats.coordinator.api.cache import SizedCache
+from stickystats.coordinator.api.endpoints.saved_releases import create_retry_job
+from stickystats.coordinator.api.fairness import AnalystQueues
 from stickystats.coordinator.api.messages import (
     MAX_INLINE_DOCUMENT_BYTES,
     ApiRequest,
@@ -42,8 +45,8 @@ from stickystats.coordinator.state.archive import (
     Redirect,
     RefusedRelease,
     Saved,
+    Unpublished,
     get_idempotency_id,
-    is_outcome_unknown,
 )
 from stickystats.coordinator.state.commands import (
     Admit,
@@ -52,18 +55,17 @@ from stickystats.coordinator.state.commands import (
     CancelRelease,
     RecordOutcome,
 )
-from stickystats.coordinator.state.drops.redirects import (
+from stickystats.coordinator.state.model import Refused, Request
+from stickystats.coordinator.state.redirects import (
     follow_analyst,
     follow_source,
 )
-from stickystats.coordinator.state.model import Refused, Request
 from stickystats.protocol.messages import Refusal
 from stickystats.protocol.totals import FULL_VIEW
-from stickystats.query.errors import InvalidRequest
+from stickystats.query.errors import InvalidRequest, TooLarge
+from stickystats.query.events.vocabulary import VocabularySource
 
 MAX_SCHEMA_RETRIES = 3
-SUPERSESSION_TIMEOUT_S = 5.0
-SUPERSESSION_POLL_INTERVAL_S = 0.05
 SITE_VIEW_TIMEOUT_S = 5.0
 REBOOT_REPORT_TIMEOUT_S = 30.0  # After a power failure, the sites can be booting too.
 SITE_VIEW_POLL_INTERVAL_S = 0.2
@@ -102,7 +104,11 @@ class ReleaseHandlers:
         authenticator: Authenticator,
         waiting_sites: WaitingSites,
         parser: BodyParser,
+        queues: AnalystQueues,
+        get_vocabulary: VocabularySource,
     ) -> None:
+        self._queues = queues
+        self._get_vocabulary = get_vocabulary
         self._backend = backend
         self._authenticator = authenticator
         self._waiting_sites = waiting_sites
@@ -339,16 +345,7 @@ class ReleaseHandlers:
                 earlier = select_newest_release(archive, refusal.earlier, digests)
                 refusal = replace(refusal, earlier=earlier)
             raise convert_refusal(refusal)
-        await self._wait_for_supersession(command.dataset)
         return None
-
-    async def _wait_for_supersession(self, dataset: str) -> None:
-        backend = self._backend
-        deadline_s = backend.loop.time() + SUPERSESSION_TIMEOUT_S
-        while backend.machine.registry.get_dataset(dataset).is_superseding:
-            if backend.loop.time() >= deadline_s:
-                return
-            await asyncio.sleep(SUPERSESSION_POLL_INTERVAL_S)
 
     def _check_capacity(self, command: Admit) -> Refusal | None:
         """Admission checks this again, but its rejection costs a log entry."""
@@ -399,7 +396,7 @@ class ReleaseHandlers:
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
             if is_poll:  # A revocation that precedes the release's end has been applied too.
                 self._authenticator.check_local_token(caller.token_hash)
-        if release is None or (is_poll and is_outcome_unknown(release)):
+        if release is None:
             self._backend.machine.admission.gate.check_unknown_release()
             raise Problem("not_found", f"there is no release {release_id.hex()}")
         if isinstance(release, RefusedRelease):
@@ -410,7 +407,21 @@ class ReleaseHandlers:
                 # Clients repeat a call that got 503, but only a POST starts the release again.
                 refusal = replace(refusal, code="rolled_back")
             raise convert_refusal(refusal)
+        if isinstance(release, Unpublished):
+            raise await self._describe_unpublished_release(caller, release)
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)
         return self._create_document_response(caller, release_id, stored)
+
+    async def _describe_unpublished_release(self, caller: Caller, release: Unpublished) -> Problem:
+        machine = self._backend.machine
+        entry = machine.archive.get_catalogue_entry(release.number)
+        machine.admission.gate.check_dataset(entry.dataset)  # Lost entries can have published it.
+        problem = convert_refusal(machine.admission.unpublished.get_refusal(release))
+        job = create_retry_job(machine, release, self._get_vocabulary)
+        if job is not None and problem.code == "roster_changed":
+            size_bytes = sum(map(len, entry.definitions))
+            with suppress(TooLarge):  # No body has these definitions under that snapshot's schema.
+                problem.request_body = await self._queues.run_job(caller.name, size_bytes, job)
+        return problem

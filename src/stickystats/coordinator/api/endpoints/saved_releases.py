@@ -18,7 +18,7 @@ from stickystats.coordinator.api.requests import parse_id, read_json
 from stickystats.coordinator.api.responses import Problem, create_json_response
 from stickystats.coordinator.server.derived_intervals import IntervalRequest, derive_intervals
 from stickystats.coordinator.server.saved_requests import format_first_request, format_request
-from stickystats.coordinator.state.archive import Archive, CatalogueEntry, Saved
+from stickystats.coordinator.state.archive import Archive, CatalogueEntry, Saved, Unpublished
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.registry.returning_rosters import find_release_pin
 from stickystats.query.canonical.form_version import get_form_version
@@ -111,3 +111,26 @@ def create_request_job(
             partial(format_request, pinned_entry, schemas, source, form_version, get_vocabulary)
         )
     return partial(format_first_request, jobs)
+
+
+def create_retry_job(
+    machine: CoordinatorMachine, release: Unpublished, get_vocabulary: VocabularySource
+) -> Callable[[], bytes] | None:
+    """The job writes a request for the same statistics and costs at the sites that stayed."""
+    if release.retry_network_id is None:
+        return None
+    archive = machine.archive
+    entry = archive.get_catalogue_entry(release.number)
+    dataset = machine.state.datasets[entry.dataset]
+    own_version, version = (
+        archive.get_network(network_id).record.schema_version
+        for network_id in (entry.network_snapshot_id, release.retry_network_id)
+    )
+    # Under another version, the same body can be another statistic.
+    source = archive.get_source(release.number) if version == own_version else b""
+    return partial(
+        format_request,
+        replace(entry, network_snapshot_id=release.retry_network_id),
+        *([dataset.schemas[version - 1]], source, get_form_version(dataset.lineage)),
+        get_vocabulary,
+    )

@@ -108,22 +108,8 @@ class AttemptQueue:
         items = self.active.items()
         return tuple([key for key, it in items if it.request.withdrawal or it.phase == "aborting"])
 
-    def can_resume(self, request: Request) -> bool:
-        """Return whether the attempt starts at its commit, as its first leader would go on.
-
-        A repeated prepare sends every site's vote signature to every site, 16 MB at 1,000 sites.
-        It is still needed for the votes' `void_predecessors`, and after a possible rollback.
-        """
-        return request.attempt in request.votes.signatures and not (
-            request.withdrawal
-            or request.supersedes
-            or request.attempt in self._state.reopened_attempts
-        )
-
     def _may_be_unaudited(self, request: Request) -> bool:
-        if not request.withdrawal:
-            return False
-        return request.attempt in self._sent_numbers or bool(request.supersedes)
+        return request.withdrawal is not None and request.attempt in self._sent_numbers
 
     def _continue_sweeps(self) -> None:
         """Keep one step in the log at a time, so that reads are served between the steps."""
@@ -147,7 +133,7 @@ class AttemptQueue:
             assert request is not None
             checked_links = links
             may_be_unaudited = self._may_be_unaudited(request)
-            lane = scheduler.start(request, len(links), self.can_resume(request), may_be_unaudited)
+            lane = scheduler.start(request, len(links), may_be_unaudited)
             is_heavy = lane != "light"
             attempt = self.active[request.attempt] = Attempt(request, is_heavy, may_be_unaudited)
             self._batchers[attempt.is_heavy].add_attempt(attempt)
@@ -159,7 +145,7 @@ class AttemptQueue:
             self.interval.record_start(len(attempts), now_ms)
         batcher.record_batch(self.interval.get_interval_ms(site_count), now_ms)
         for attempt in attempts:
-            if self.can_resume(attempt.request):
+            if attempt.request.is_decided:
                 attempt.advance_phase("resumed")
                 continue
             attempt.started_ms = now_ms
@@ -168,7 +154,7 @@ class AttemptQueue:
                 continue
             self._sent_numbers.add(attempt.request.attempt)
             key = (attempt.request.dataset, attempt.request.analyst)
-            if key in self.refusing_sites and not attempt.request.supersedes:
+            if key in self.refusing_sites:
                 attempt.screening_sites = self.refusing_sites[key]
             attempt.advance_phase("started_after_refusal" if attempt.screening_sites else "started")
         return attempts
@@ -200,7 +186,7 @@ class AttemptQueue:
 
 
 def _is_blocked(dataset: Dataset) -> bool:
-    is_changing = dataset.supersession_sweep is not None
+    is_changing = dataset.drop_sweep is not None
     return must_wait(
         "queued", {"roster_changing": is_changing, "dataset_closed": not dataset.is_open}
     )

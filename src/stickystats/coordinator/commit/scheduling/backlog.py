@@ -10,22 +10,16 @@ class Backlog:
 
     def __init__(self) -> None:
         self._by_dataset: dict[str, OrderedDict[int, Request]] = {}
-        self._oldest_predecessors: dict[str, dict[int, int]] = {}  # By dataset, then attempt.
 
     def add(self, request: Request) -> None:
         number, dataset = request.attempt, request.dataset
         self._by_dataset.setdefault(dataset, OrderedDict())[number] = request
-        if request.supersedes:
-            self._oldest_predecessors.setdefault(dataset, {})[number] = min(request.supersedes)
 
     def remove(self, request: Request) -> None:
         self._by_dataset[request.dataset].pop(request.attempt)
-        self._oldest_predecessors.get(request.dataset, {}).pop(request.attempt, None)
 
     def has_attempts(self, dataset: str) -> bool:
         return bool(self._by_dataset.get(dataset))
 
     def get_floor(self, dataset: str) -> int:
-        """Return the lowest number that sites must remember, superseded attempts included."""
-        predecessors = self._oldest_predecessors.get(dataset, {})
-        return min((next(iter(self._by_dataset[dataset])), *predecessors.values()))
+        return next(iter(self._by_dataset[dataset]))

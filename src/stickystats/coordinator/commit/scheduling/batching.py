@@ -101,7 +101,7 @@ def split_by_size(attempts: list[Attempt], network_bytes: int) -> Iterator[list[
     size_bytes = value_count = 0
     for attempt in sorted(attempts, key=lambda item: item.request.value_count > MAX_BATCH_VALUES):
         request_bytes = attempt.request.size_bytes + network_bytes
-        request_bytes += sum(map(len, attempt.request.votes.signatures.values()))
+        request_bytes += len(attempt.request.votes.signatures)
         request_bytes += sum(len(encode(item)) for item in attempt.request.restrictions)
         if batch and (
             len(batch) == MAX_BATCH_ATTEMPTS

@@ -114,7 +114,6 @@ class Scheduler:
         self,
         request: Request,
         site_count: int,
-        is_resumed: bool = False,
         may_be_unaudited: bool = False,
     ) -> Lane:
         self._start_count += 1
@@ -122,9 +121,7 @@ class Scheduler:
         self._queues.move_to_end((analyst, lane))
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
-        # A repeated prepare sends every site's vote signature to every site.
-        signatures = () if is_resumed else request.votes.signatures.values()
-        size_bytes = site_count * sum(map(len, signatures))
+        size_bytes = 0
         if lane == "light":
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
         if not request.withdrawal:

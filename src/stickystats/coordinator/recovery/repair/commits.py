@@ -1,8 +1,7 @@
-"""Reads from the sites' audit trails the commits of the releases that the archive lacks.
+"""Reads from the sites' audit trails the commits of the releases that the log has no decision of.
 
-A first pass lists only ids. The second reads each site's commits in the order of its audit trail,
-because the payer of a draw is the one that the first commit with that draw names. Both can skip the
-events up to a site's `archived_position`.
+A first pass lists only ids, and the second reads each site's commits. Both can skip the events up
+to a site's `archived_position`.
 """
 
 from array import array
@@ -11,16 +10,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 
-from msgspec.structs import replace
-
+from stickystats.coordinator.recovery.decisions import is_decision_known
 from stickystats.coordinator.recovery.repair.run import RepairRun
-from stickystats.coordinator.recovery.repair.successors import Successors
 from stickystats.coordinator.recovery.repair.tasks import Future, Task, wait_for_result
 from stickystats.coordinator.state.archive import Saved
 from stickystats.protocol import repair_messages as recovery
-from stickystats.protocol.messages import Decision
+from stickystats.protocol.messages import DecisionRecord
 from stickystats.protocol.repair_messages import AttemptEvent, CommitRecord
-from stickystats.query.identity import get_statistic_id
 
 WINDOW_RELEASE_COUNT = 256
 MAX_CACHED_ID_COUNT = 100_000
@@ -33,25 +29,9 @@ class LostRelease:
     time_ms: int
     unread_count: int = 0  # Of its commits.
     rank: int = 0  # By `time_ms`. It affects only how many records are in memory at once.
-    aborts: tuple[
-        tuple[str, int], ...
-    ] = ()  # Each site and attempt with an abort after its commit.
-    attempts: tuple[int, ...] = ()  # Those that any site has committed.
     is_verified: bool = False  # `records` has only those that match `release_id`.
     records: dict[str, CommitRecord] = field(default_factory=dict)  # By site.
-    # By site: the attempt and decision of its first signed commit. `records` has the last commit.
-    first_decisions: dict[str, tuple[int, Decision]] = field(default_factory=dict)
-    _statistic_ids: dict[tuple[bytes, ...], tuple[bytes, ...]] = field(default_factory=dict)
-
-    def get_statistic_ids(self, definitions: tuple[bytes, ...]) -> tuple[bytes, ...]:
-        """Hash the definitions once, although every site reports them."""
-        if (ids := self._statistic_ids.get(definitions)) is None:
-            ids = self._statistic_ids[definitions] = tuple(map(get_statistic_id, definitions))
-        return ids
-
-    def list_draw_keys(self, site: str, record: CommitRecord) -> list[tuple[str, str, str, bytes]]:
-        drawn_ids = record.restricted_ids or self.get_statistic_ids(record.definitions)
-        return [(site, record.dataset, record.snapshot, drawn_id) for drawn_id in drawn_ids]
+    decision: DecisionRecord | None = None  # The first authentic one that any site has.
 
     def group_records(self) -> dict[tuple[str, tuple[bytes, ...]], dict[str, CommitRecord]]:
         """Return them by dataset and definitions, and then by site in roster order."""
@@ -91,13 +71,9 @@ class CommitReader:
         self._indexes: dict[str, _SiteIndex] = defaultdict(_SiteIndex)
         self._max_rank = 0
         self._saved_ids: set[bytes] = set()  # A cache, since the sites list mostly the same ids.
-        # By site, dataset, snapshot and drawn statistic id, until that charge is logged.
-        self._first_releases: dict[tuple[str, str, str, bytes], LostRelease] = {}
         self.releases: dict[object, LostRelease] = {}  # Those that `read_window` has yet to return.
-        self.successors = Successors(run.machine)
         self.listed_sites: set[str] = set()
         self.truncated_sites: set[str] = set()  # The next run continues with their later commits.
-        self.sites_with_lost_time: set[str] = set()
         self.needs_archived_events = False  # A lost commit can have others among the skipped ones.
 
     def list_commits(self, sites: Iterable[str]) -> Task[None]:
@@ -116,36 +92,19 @@ class CommitReader:
             if cursors:
                 yield from self._run.flush_output()
             lost_ids = self._select_lost_ids(pages.values())
-            # Sites can have forgotten a reopened attempt, and the charges that it inherited.
-            open_attempts = {
-                number
-                for request in self._state.requests.values()
-                if request.attempt and request.attempt not in self._state.reopened_attempts
-                for number in (request.attempt, *request.supersedes)
-            }
             for site, page in pages.items():
-                if page.has_lost_time:
-                    self.sites_with_lost_time.add(site)
-                events = [
-                    item for item in page.events if item.supersedes or item.release_id in lost_ids
-                ]
+                events = [event for event in page.events if event.release_id in lost_ids]
                 event_counts[site] += len(events)
-                self.needs_archived_events |= any(
-                    item.kind != "vote" and item.attempt <= self._last_skipped_attempt
-                    for item in events
-                    if item.release_id in lost_ids and self._last_skipped_attempt
-                )
                 for event in events:
-                    self.successors.add_event(site, event, event.release_id in lost_ids)
-                    if not event.release_id:
-                        bare_charges.append((site, event))
-                    elif event.release_id in lost_ids and (
-                        event.attempt in self._state.reopened_attempts
-                        # A commit in progress logs its own charges. A settlement may not: if
-                        # the lost entries had one, the site can have forgotten the attempt.
-                        or event.attempt not in open_attempts
-                    ):
-                        self._add_event(site, event, votes[site])
+                    if event.kind == "vote":
+                        votes[site][event.release_id] = event.sequence
+                    elif not is_decision_known(self._run.machine, event.release_id, event.attempt):
+                        last_skipped = self._last_skipped_attempt
+                        self.needs_archived_events |= 0 < last_skipped >= event.attempt
+                        if event.release_id:
+                            self._add_commit(site, event, votes[site])
+                        else:
+                            bare_charges.append((site, event))
             for site in [site for site in cursors if event_counts[site] >= MAX_LOST_EVENTS]:
                 del cursors[site]
                 self.truncated_sites.add(site)
@@ -208,57 +167,31 @@ class CommitReader:
         window = takewhile(lambda item: item[1].rank <= self._max_rank, self.releases.items())
         return [self.releases.pop(key) for key, release in list(window) if not release.unread_count]
 
-    def list_first_releases(
-        self, release: LostRelease, sites: Iterable[str]
-    ) -> list[tuple[str, bytes, LostRelease]]:
-        """Return each site and drawn statistic id, with the release that committed it first."""
-        return [
-            (site, key[-1], self._first_releases.get(key, release))
-            for site in sites
-            for key in release.list_draw_keys(site, release.records[site])
-        ]
-
-    def forget_payers(self, releases: list[LostRelease]) -> None:
-        """Call once the charges of `releases` are logged."""
-        for release in releases:
-            for site, record in release.records.items():
-                for key in release.list_draw_keys(site, record):
-                    self._first_releases.pop(key, None)
-
-    def _add_event(self, site: str, event: AttemptEvent, votes: dict[bytes, int]) -> None:
+    def _add_commit(self, site: str, event: AttemptEvent, votes: dict[bytes, int]) -> None:
         release_id = event.release_id
-        if event.kind == "vote":
-            votes[release_id] = event.sequence
-        elif event.kind == "abort":
-            if release := self.releases.get(release_id):
-                release.aborts = tuple((dict(release.aborts) | {site: event.attempt}).items())
-        elif (
-            vote_sequence := event.sequence if event.kind == "restore" else votes.pop(release_id, 0)
-        ):
+        if vote_sequence := event.sequence if event.kind == "restore" else votes.pop(release_id, 0):
             release = self.releases.setdefault(release_id, LostRelease(release_id, event.time_ms))
-            if event.attempt not in release.attempts:
-                release.attempts += (event.attempt,)
             self._indexes[site].add_commit(release, vote_sequence, event.sequence)
 
     def _add_record(self, site: str, release: LostRelease, record: CommitRecord) -> None:
         release.unread_count -= 1
         dataset = self._state.datasets.get(record.dataset)
         is_valid = record.definitions and len(record.restricted_ids) in (0, len(record.definitions))
-        previous, keys = release.records.get(site), release.list_draw_keys(site, record)
-        if previous and release.list_draw_keys(site, previous) != keys:
-            return
-        if previous and record.is_restored and not previous.is_restored:
-            return  # The site had forgotten its commit, which has the values and the decision.
         if not is_valid or dataset is None or site not in dataset.account_offsets:
             return
-        is_authentic = self._run.services.signer.is_decision_authentic
-        if record.decision and not (
-            (record.attempt, record.decision) in release.first_decisions.values()
-            or is_authentic(record.attempt, release.release_id, record.decision)
-        ):
-            record = replace(record, decision=None)
-        if record.decision:
-            release.first_decisions.setdefault(site, (record.attempt, record.decision))
-        release.records[site], release.is_verified = record, False
-        for key in keys:
-            self._first_releases.setdefault(key, release)
+        release.records.setdefault(site, record)
+        decision = self._find_authentic_decision(release, record)
+        if decision and (release.decision is None or decision.sort_key < release.decision.sort_key):
+            release.decision = decision
+
+    def _find_authentic_decision(
+        self, release: LostRelease, record: CommitRecord
+    ) -> DecisionRecord | None:
+        signer, release_id = self._run.services.signer, release.release_id
+        if (decision := record.decision) and decision.release_id == release_id:
+            is_authentic = decision == release.decision or signer.is_decision_authentic(decision)
+            return decision if is_authentic else None
+        stored, attempt = record.stored_decision, record.attempt
+        if stored and signer.is_stored_decision_authentic(attempt, release_id, stored):
+            return DecisionRecord(0, 0, attempt, release_id, b"", (), stored.payer, stored.contexts)
+        return None

@@ -92,10 +92,7 @@ def _copy_approved_rosters(
         roster = yield from copy_roster(run, site, roster_id)
         dataset = machine.state.datasets[name]
         active = machine.archive.get_roster(dataset.roster_id)
-        # A transitional roster has the active one's version, and some of its members.
-        is_later = roster.version > active.version or (
-            roster.version == active.version and not set(roster.members) <= set(active.members)
-        )
+        is_later = roster.version >= active.version and roster != active
         if is_later and roster_id != dataset.proposed_roster_id and machine.state.rollback_id:
             remedy = describe_roster_remedy(roster, active)
             if roster_id == dataset.lost_roster_id:

@@ -1,6 +1,7 @@
-"""One repair at the coordinator's leader, as a generator that is resumed until it returns.
+"""One repair, or one collection of documents, at the coordinator's leader.
 
-None of it is replicated. Every step is idempotent, so a new leader starts again.
+It is a generator that is resumed until it returns. None of it is replicated. Every step is
+idempotent, so a new leader starts again.
 """
 
 from collections import Counter
@@ -23,13 +24,19 @@ from stickystats.protocol.batch import BatchJob
 from stickystats.protocol.document import AssemblyJob
 from stickystats.protocol.messages import Position, encode
 from stickystats.protocol.repair_messages import Query, RepairReport
+from stickystats.query.identity import hash_fields
 
 RESEND_TIMEOUT_MS = 1000.0
 QUERY_TIMEOUT_MS = 30_000.0  # For a connected site, even if its status is late, as under load.
 CONNECTION_TIMEOUT_MS = 5000.0
+RUN_ID_BYTES = 20
 MAX_REPORT_LINES = 20  # Of each kind.
 
 T = TypeVar("T")
+
+
+def create_run_id(kind: str, nonce: bytes, run_count: int) -> bytes:
+    return hash_fields(kind, nonce, run_count.to_bytes(8))[:RUN_ID_BYTES]
 
 
 class RepairError(Exception):
@@ -75,6 +82,10 @@ class RepairRun:
         """Record what no repair can recover."""
         if len(self._notices) < MAX_REPORT_LINES:
             self._notices[notice[:MAX_DETAIL_LENGTH]] = None
+
+    def add_report(self, other: "RepairRun") -> None:
+        self._problems |= other._problems
+        self._notices |= other._notices
 
     def create_report(self, site: str) -> RepairReport:
         """Return the problems that concern `site`, or all of them if it is empty."""

@@ -5,28 +5,31 @@ import math
 from dataclasses import dataclass
 
 from stickystats.consensus.interface import Peer
+from stickystats.coordinator.recovery.documents import DocumentCollector
+from stickystats.coordinator.recovery.epoch import list_opening_datasets
 from stickystats.coordinator.recovery.repair.cancellations import copy_cancellations
 from stickystats.coordinator.recovery.repair.datasets import copy_datasets
-from stickystats.coordinator.recovery.repair.releases import ASSEMBLY_FAILURE, ReleaseCopier
+from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
 from stickystats.coordinator.recovery.repair.run import (
     CONNECTION_TIMEOUT_MS,
     RESEND_TIMEOUT_MS,
     LeaderServices,
     RepairError,
     RepairRun,
+    create_run_id,
 )
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
 from stickystats.coordinator.recovery.repair.tasks import Task
+from stickystats.coordinator.state.archive import Unpublished
 from stickystats.coordinator.state.commands import FinishRepair
+from stickystats.coordinator.state.model import describe_sites
+from stickystats.protocol.messages import RecoveryAnswer
 from stickystats.protocol.repair_messages import RepairReport
-from stickystats.query.identity import hash_fields
 
 logger = logging.getLogger(__name__)
 
 TICK_MS = 100.0
 POLL_TIMEOUT_MS = 15_000.0  # A request that nobody has polled for this long is dropped.
-MAX_RETRY_DELAY_MS = 300_000.0  # Between runs whose assembly fails. The delay doubles up to this.
-RUN_ID_BYTES = 20
 MAX_PENDING_REQUESTS = 4  # Per site. A further one is accepted once one of them has its report.
 
 
@@ -51,9 +54,17 @@ class RepairScheduler:
         self._awaited_sites: list[str] = []  # Likewise.
         self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
         self._delay_ms = self._checked_ms = 0.0  # See `_find_delaying_sites`.
-        self._retry_delay_ms = self._retry_time_ms = 0.0  # After a failed assembly.
         self.run: RepairRun | None = None
-        self.deadline_ms = math.inf
+        self.documents = DocumentCollector(services, nonce)
+        self._deadline_ms = math.inf
+
+    @property
+    def deadline_ms(self) -> float:
+        return min(self._deadline_ms, self.documents.deadline_ms)
+
+    def add_answer(self, site: str, answer: RecoveryAnswer) -> None:
+        for run in filter(None, (self.run, self.documents.run)):
+            run.add_answer(site, answer)
 
     def poll_request(self, site: str, request_id: int, now_ms: float) -> RepairReport | None:
         """Repair from the whole history of `site`, or of every site if it is empty.
@@ -65,14 +76,20 @@ class RepairScheduler:
             if pending_sites.count(site) >= MAX_PENDING_REQUESTS:
                 return None
             request = self._requests[site, request_id] = _Request(site, now_ms)
-            self.deadline_ms = now_ms
+            self._deadline_ms = now_ms
         request.polled_ms = now_ms
         return request.report
 
     def list_problems(self) -> list[str]:
-        return list(list_repair_problems(self._services.machine, self.run))
+        problems = list(list_repair_problems(self._services.machine, self.run))
+        if self._state.awaited_documents and (run := self.documents.finished_run):
+            problems += run.create_report("").problems
+        return problems
 
     def flush(self, now_ms: float) -> list[tuple[Peer, bytes]]:
+        return self._continue_repair(now_ms) + self.documents.flush(now_ms)
+
+    def _continue_repair(self, now_ms: float) -> list[tuple[Peer, bytes]]:
         has_new_site = self.run is None and (
             self._site_count != len(self._state.sites)
             or self._awaited_sites != self._state.awaited_sites
@@ -88,22 +105,22 @@ class RepairScheduler:
                 del self._requests[key]
         if self.run is None and (
             any(request.report is None for request in self._requests.values())
-            or any(self._can_start_run(site, now_ms) for site in self._due_sites)
+            or any(self._is_site_ready(site, now_ms) for site in self._due_sites)
         ):
             self._run_count += 1
-            run_id = hash_fields("repair", self._nonce, self._run_count.to_bytes(8))
-            self.run = RepairRun(self._services, run_id[:RUN_ID_BYTES], now_ms)
+            run_id = create_run_id("repair", self._nonce, self._run_count)
+            self.run = RepairRun(self._services, run_id, now_ms)
             self._task = self._run_repair(self.run, excluded_sites)
             self._delay_ms, self._checked_ms = 0.0, now_ms
         if (run := self.run) is None or self._task is None:
-            self.deadline_ms = math.inf
+            self._deadline_ms = math.inf
             return []
         run.now_ms, run.output, run.is_runnable = now_ms, [], False
         try:
             next(self._task)
         except StopIteration:
             self._reset_run()
-        self.deadline_ms = now_ms if run.is_runnable else now_ms + TICK_MS
+        self._deadline_ms = now_ms if run.is_runnable else now_ms + TICK_MS
         return run.output
 
     def _reset_run(self) -> None:
@@ -128,19 +145,6 @@ class RepairScheduler:
                 self._delay_ms += elapsed_ms
         is_exceeded = self._delay_ms >= CONNECTION_TIMEOUT_MS
         return self._state.sites.keys() - members if is_exceeded else set()
-
-    def _can_start_run(self, site: str, now_ms: float) -> bool:
-        state = self._state
-        is_retry = state.repair_failures.get(site) == ASSEMBLY_FAILURE
-        if is_retry and now_ms < self._retry_time_ms and not state.needs_repair(site):
-            return False
-        return self._is_site_ready(site, now_ms)
-
-    def _schedule_retry(self, now_ms: float) -> None:
-        delay_ms = min(2 * self._retry_delay_ms or RESEND_TIMEOUT_MS, MAX_RETRY_DELAY_MS)
-        has_failed = ASSEMBLY_FAILURE in self._state.repair_failures.values()
-        self._retry_delay_ms = delay_ms if has_failed else 0.0
-        self._retry_time_ms = now_ms + self._retry_delay_ms
 
     def _is_site_ready(self, site: str, now_ms: float) -> bool:
         """Return whether the site is fenced, and the log has its latest view."""
@@ -180,8 +184,7 @@ class RepairScheduler:
             yield from copy_datasets(run, sites)
             copier = ReleaseCopier(run, is_requested=bool(requests))
             yield from copier.copy_releases(sites, ready_sites)
-            yield from copy_cancellations(run, sites)  # A copied document keeps its keys.
-            yield from copier.log_lost_commits()
+            yield from copy_cancellations(run, sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
             failures = copier.list_changed_failures()
             if not set(finished_sites).isdisjoint(self._due_sites):
@@ -193,7 +196,8 @@ class RepairScheduler:
         except RepairError as error:
             for site in sites:
                 run.fail_site(site, f"is not repaired: {error}")
-        self._schedule_retry(run.now_ms)
+        if requests:
+            yield from self._wait_for_documents(run)
         report = run.create_report("")
         for line in report.problems + report.notices:
             logger.warning("repair incomplete", extra={"reason": line})
@@ -202,3 +206,27 @@ class RepairScheduler:
         run.queried_sites = []
         # A failed site can be ready, and would start the next run at once.
         yield from run.wait_until(lambda: not run.failed_sites, RESEND_TIMEOUT_MS)
+
+    def _wait_for_documents(self, run: RepairRun) -> Task[None]:
+        """Add what still lacks a document to the report of `run`."""
+        state, documents, get_roster = self._state, self.documents, run.machine.archive.get_roster
+        run.answered_sites, run.queried_sites = set(), []  # It logs no further charge.
+        yield from run.wait_until(lambda: not list_opening_datasets(run.machine), math.inf)
+        documents.request_run()
+        yield from run.wait_until(
+            lambda: documents.finished_run or not (documents.run or state.awaited_documents),
+            math.inf,
+        )
+        if documents.finished_run is not None:
+            run.add_report(documents.finished_run)
+        for roster_id, start in state.awaited_documents.items():
+            if sites := documents.list_absent_sites(roster_id, run.now_ms):
+                archive = run.machine.archive
+                releases = (
+                    archive.get_release(key)
+                    for _, key in archive.scan_awaited_documents(roster_id, start)
+                )
+                count = sum(isinstance(it, Unpublished) and not it.dropped_sites for it in releases)
+                cause = f"these sites must be connected and serving: {describe_sites(sites)}"
+                if count:
+                    run.add_problem(get_roster(roster_id).site_names, cause, count)

@@ -49,9 +49,7 @@ class Budgets:
         """Call after a change of any site's total."""
         self._headrooms.clear()
 
-    def check_amounts(
-        self, name: str, uncharged: SiteAmounts, unreserved: SiteAmounts, site_order: Sites
-    ) -> bool:
+    def check_amounts(self, name: str, uncharged: SiteAmounts, unreserved: SiteAmounts) -> bool:
         """Return whether a request fits now. Raise `Refused` if it never can."""
         dataset = self._datasets[name]
         if (headroom := self._get_headroom(name, uncharged.sites)) is not None:
@@ -63,7 +61,7 @@ class Budgets:
             ):
                 return True
         accounts, shortfalls, fits = dataset.accounts, {}, True
-        for site, cost in uncharged._replace(sites=site_order).list_amounts():
+        for site, cost in uncharged.list_amounts():
             remaining = dataset.totals[site] - accounts[site].charged
             if cost > remaining:
                 shortfalls[site] = (

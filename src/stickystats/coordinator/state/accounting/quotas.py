@@ -18,6 +18,7 @@ from stickystats.coordinator.state.model import (
     QuotaLimit,
     Request,
 )
+from stickystats.coordinator.state.request_parts import QuotaReservation
 from stickystats.privacy.default_margin import get_automatic_quota
 
 
@@ -94,12 +95,12 @@ class Quotas:
         self._index_reservation(request, 1)
 
     def remove_reservation(self, request: Request) -> None:
-        self._open_account(request.analyst, request.dataset).reserved -= request.quota.amount
+        """It can be repeated."""
+        account = self._open_account(request.analyst, request.dataset)
+        account.reserved -= request.quota.amount
+        assert account.reserved >= 0, "the quota has less reserved than one request holds"
         self._index_reservation(request, -1)
-
-    def replace_reservation(self, request: Request, amounts: SiteAmounts) -> None:
-        self.remove_reservation(request)
-        self.add_reservation(request, amounts)
+        request.quota = QuotaReservation()
 
     def add_charge(
         self, analyst: str, dataset: str, roster_id: bytes, amounts: SiteAmounts

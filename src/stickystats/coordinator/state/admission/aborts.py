@@ -2,7 +2,6 @@
 
 from stickystats.coordinator.state.accounting.ledger import Ledger
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
-from stickystats.coordinator.state.admission.catalogue import Catalogue
 from stickystats.coordinator.state.admission.open_requests import Observer, OpenRequests
 from stickystats.coordinator.state.admission.refusals import (
     redact_refusal,
@@ -10,7 +9,6 @@ from stickystats.coordinator.state.admission.refusals import (
 )
 from stickystats.coordinator.state.archive import (
     Archive,
-    Redirect,
 )
 from stickystats.coordinator.state.commands import (
     Refuse,
@@ -30,18 +28,19 @@ class Aborts:
         archive: Archive,
         queue: OpenRequests,
         ledger: Ledger,
-        catalogue: Catalogue,
         observer: Observer,
     ) -> None:
         self._state = state
         self._archive = archive
         self._queue = queue
         self._ledger = ledger
-        self._catalogue = catalogue
         self._observer = observer
 
     def withdraw_request(self, request: Request, refusal: Refusal) -> None:
         """Refuse `request` whatever its votes are, once no site but a dropped one can hold it."""
+        assert not request.is_decided
+        if request.attempt:  # Only the budgets, which sites hold too, wait for the abort.
+            self._ledger.quotas.remove_reservation(request)
         if request.withdrawal in (None, CANCELLED_REFUSAL):  # That concerns only the payer.
             request.withdrawal = refusal
         sites = self._archive.get_network(request.network_snapshot_id).record.sites
@@ -52,8 +51,6 @@ class Aborts:
         self.end_request(request, request.withdrawal)
 
     def close_refused_attempt(self, request: Request, entry: Refuse) -> None:
-        if entry.charged_sites:
-            self._catalogue.charge_sites(request, entry)
         self._ledger.refund(request)
         if request.withdrawal == CANCELLED_REFUSAL and request.active_requesters:
             self._readmit_request(request, request.active_requesters)
@@ -65,13 +62,9 @@ class Aborts:
             self.end_request(request, entry.refusal)
 
     def end_request(self, request: Request, refusal: Refusal) -> None:
-        if successor_id := request.delivery.successor_id:  # It is paid, so its keys stay bound.
-            self._archive.put_redirect(request.release_id, Redirect(successor_id))
-            return self._queue.remove_request(request)
         refusal = refusal if request.active_requesters else CANCELLED_REFUSAL
-        if not request.is_decided:  # A client would otherwise resend it after a rollback.
-            names = request.delivery.deferred_cancellations
-            request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
+        names = request.delivery.deferred_cancellations  # Their clients would send it again.
+        request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
         refuse_request(self._archive, self._queue, request, refusal)
 
     def _readmit_request(self, old: Request, requesters: list[Requester]) -> None:

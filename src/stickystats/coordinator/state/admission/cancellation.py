@@ -12,11 +12,9 @@ from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.accounting.budgets import SiteAmounts
-from stickystats.coordinator.state.accounting.quotas import Quotas
 from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.open_requests import OpenRequests
-from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved, is_outcome_unknown
+from stickystats.coordinator.state.archive import Archive, RefusedRelease, Saved, Unpublished
 from stickystats.coordinator.state.commands import CancelRelease
 from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, Sweep
 from stickystats.protocol.messages import (
@@ -31,10 +29,6 @@ CANCELLED_REFUSAL = Refusal(
     "cancelled", "the request was cancelled at no cost; it can be sent again"
 )
 DECIDED_DETAIL = "every site has accepted the release, so it is charged and cannot be cancelled"
-DEFERRED_DETAIL = (
-    "the coordinator has rebooted or was rolled back; the cancellation takes effect once the "
-    "sites have reported that the release is undecided"
-)
 
 
 class Cancellations:
@@ -43,26 +37,22 @@ class Cancellations:
         state: CoordinatorState,
         archive: Archive,
         queue: OpenRequests,
-        quotas: Quotas,
         gate: Gate,
-        is_confirmed: Callable[[Request], bool],
         withdraw_request: Callable[[Request, Refusal], None],
     ) -> None:
         self._state = state
         self._archive = archive
         self._queue = queue
-        self._quotas = quotas
         self._gate = gate
-        self._is_confirmed = is_confirmed
         self._withdraw_request = withdraw_request
 
     def check_gate(self, release_id: bytes) -> None:
         """Raise `Refused` if the outcome of a cancellation could depend on lost entries."""
         if (request := self._state.requests.get(release_id)) is not None:
             self._gate.check_dataset(request.dataset)
-        elif is_outcome_unknown(release := self._archive.get_release(release_id)):
+        elif (release := self._archive.get_release(release_id)) is None:
             self._gate.check_unknown_release()
-        elif not isinstance(release, Saved):
+        elif not isinstance(release, Saved | Unpublished):
             self._gate.check_all_datasets()
 
     def list_confirming_sites(self, release_id: bytes) -> Collection[str]:
@@ -84,11 +74,11 @@ class Cancellations:
         if request is None:
             raise Refused("not_found", f"there is no release {release_id.hex()}")
         is_administrator = self._state.analysts[analyst].is_administrator
-        if isinstance(request, RefusedRelease):
+        if isinstance(request, RefusedRelease) and not request.refusal.is_charged:
             names = self._cancel_aborted_request(release_id, request, analyst, is_administrator)
             self._record_cancellations(request.dataset, release_id, names, {})
             return
-        if not isinstance(request, Request) or request.is_decided or request.delivery.successor_id:
+        if not isinstance(request, Request) or request.is_decided:
             raise Refused("already_decided", DECIDED_DETAIL)
         analysts = {item.analyst for item in request.active_requesters}
         if analysts and not is_administrator:
@@ -96,8 +86,7 @@ class Cancellations:
             if analyst not in {*analysts, *request.delivery.personal_refusals, *refused_analysts}:
                 raise Refused("forbidden", f"analyst {analyst!r} has not requested this release")
             analysts &= {analyst}
-        if not self._cancel_requesters(request, analysts):
-            raise Refused("unavailable", DEFERRED_DETAIL)
+        self._cancel_requesters(request, analysts)
         self._release_keys(request, [analyst])  # Also after a personal refusal.
         analysts.update(self._cancel_earlier_request(release_id, analyst, is_administrator))
         call_ids = request.delivery.call_ids
@@ -120,8 +109,6 @@ class Cancellations:
             release = replace(release, requesters=requesters, dataset=cancellation.dataset)
             self._record_recoverable_keys(release_id, analyst, None)
             self._cancel_aborted_request(release_id, release, analyst, is_administrator=False)
-            if release.has_lost_commit:
-                self._archive.rebind_key_groups(release_id, is_aborted=True)
 
     def apply_recovered_cancellations(self, request: Request) -> None:
         """Call when every member has reported, and so the undecided `request` must be aborted."""
@@ -160,10 +147,9 @@ class Cancellations:
                     del sweeps[analyst]
                 break
 
-    def apply_before_decision(self, request: Request) -> None:
-        """Apply the deferred cancellations, and those that a revocation's sweep has not reached."""
-        revoked_analysts = self._state.list_revoked_requesters(request.dataset)
-        if analysts := {*request.delivery.deferred_cancellations, *revoked_analysts}:
+    def apply_revocations(self, request: Request) -> None:
+        """Cancel for the analysts whose revocation's sweep has not reached `request`."""
+        if analysts := self._state.list_revoked_requesters(request.dataset):
             self._cancel_requesters(request, analysts)
 
     def _record_recoverable_keys(
@@ -224,44 +210,35 @@ class Cancellations:
         self, release_id: bytes, release: RefusedRelease, analyst: str, is_administrator: bool
     ) -> list[str]:
         """Make a retryable refusal final and release its keys. Return the affected requesters."""
-        if not release.is_retryable:
+        if not release.is_retryable or release.refusal.is_charged:
             return []
         if is_administrator:
             items = release.personal_refusals.items()
             refusals = {name: item for name, item in items if item.code != "unavailable"}
             release = replace(release, refusal=CANCELLED_REFUSAL, personal_refusals=refusals)
-            self._archive.put_refusal(release_id, release)
+            self._archive.put_release(release_id, release)
         elif analyst in release.requesters:
             refusals = release.personal_refusals | {analyst: CANCELLED_REFUSAL}
-            self._archive.put_refusal(release_id, replace(release, personal_refusals=refusals))
+            self._archive.put_release(release_id, replace(release, personal_refusals=refusals))
         for key_group, name in self._archive.list_aborted_key_groups(release_id):
             if is_administrator or name == analyst:
                 self._archive.release_key_group(key_group)
         return [name for name in release.requesters if is_administrator or name == analyst]
 
-    def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> bool:
-        """Return False if the cancellation is deferred."""
+    def _cancel_requesters(self, request: Request, analysts: Collection[str]) -> None:
         names = [item.analyst for item in request.active_requesters if item.analyst in analysts]
         if not names or request.is_decided:
-            return True
-        dataset = self._state.datasets[request.dataset]
+            return
         with self._queue.update_request(request):
-            if self._must_defer(request):
-                self._defer_cancellations(request, names)
-                return False
             request.delivery.personal_refusals |= dict.fromkeys(names, CANCELLED_REFUSAL)
             self._remove_requesters(request, analysts)
-        dataset.needs_retry = True
+        self._state.datasets[request.dataset].needs_retry = True
         if request.requesters[0].is_cancelled:
             self._withdraw_request(request, CANCELLED_REFUSAL)
-        return True
 
     def _defer_cancellations(self, request: Request, names: list[str]) -> None:
         deferred_names = dict.fromkeys([*request.delivery.deferred_cancellations, *names])
         request.delivery.deferred_cancellations = tuple(deferred_names)
-
-    def _must_defer(self, request: Request) -> bool:
-        return self._gate.awaits_sites(request.dataset)
 
     def _remove_requesters(self, request: Request, analysts: Collection[str]) -> None:
         payer, *others = request.requesters
@@ -272,8 +249,6 @@ class Cancellations:
             request.requesters = others
         else:
             request.requesters = [replace(payer, is_cancelled=True), *others]
-            if request.attempt:  # Only the budgets, which sites hold too, wait for the abort.
-                self._quotas.replace_reservation(request, SiteAmounts((), 0, {}))
         self._release_keys(request, analysts)
 
     def _release_keys(self, request: Request, analysts: Collection[str]) -> None:

@@ -9,16 +9,17 @@ from stickystats.coordinator.state.archive import (
     Archive,
     Redirect,
     Saved,
+    Unpublished,
     get_idempotency_id,
 )
 from stickystats.coordinator.state.commands import (
     Admit,
 )
-from stickystats.coordinator.state.drops.redirects import MissingTarget, follow_source
 from stickystats.coordinator.state.model import (
     CoordinatorState,
     Refused,
 )
+from stickystats.coordinator.state.redirects import MissingTarget, follow_source
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import (
     get_request_version,
@@ -137,16 +138,16 @@ class CommandChecks:
         return own.number < recovered.number or bool(self._archive.list_inherited_contexts(own_id))
 
     def is_admitted(self, release_id: bytes) -> bool:
-        """Return whether the release is open, saved or superseded."""
+        """Return whether the release is open, saved, unpublished or redirected."""
         return release_id in self._state.requests or isinstance(
-            self._archive.get_release(release_id), Saved | Redirect
+            self._archive.get_release(release_id), Saved | Unpublished | Redirect
         )
 
     def is_live(self, release_id: bytes) -> bool:
-        """Return whether the release is saved, or open and not withdrawn. A redirect is neither."""
+        """Return whether the release is saved or unpublished, or open and not withdrawn."""
         if (request := self._state.requests.get(release_id)) is not None:
             return request.withdrawal is None
-        return isinstance(self._archive.get_release(release_id), Saved)
+        return isinstance(self._archive.get_release(release_id), Saved | Unpublished)
 
     def has_live_target(self, release_id: bytes, command: Admit) -> bool:
         """As `is_live`, for the release that answers `command` at the end of any redirects."""
@@ -161,9 +162,7 @@ class CommandChecks:
     def has_other_forms(self, command: Admit) -> bool:
         """Return whether an equal request can have kept other definitions through a drop."""
         schema_count = len(self._state.datasets[command.dataset].schemas)
-        # Since rules 3, a drop can leave a later schema version than that of an open request.
-        version = 1
-        return command.has_margin or version < schema_count
+        return command.has_margin or schema_count > 1
 
     def _is_lookup_outdated(self, command: Admit, network_id: bytes) -> bool:
         """The API's replica can lag behind a rotation, or the end of the release that it found."""

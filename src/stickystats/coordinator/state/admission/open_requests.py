@@ -49,7 +49,6 @@ class OpenRequests:
         self.holder_counts: Counter[str] = Counter()
         self.network_counts: Counter[bytes] = Counter()  # By network snapshot id.
         self.roster_counts: Counter[bytes] = Counter()  # By roster id.
-        self.decided: dict[bytes, Request] = {}  # By release id, in no fixed order.
         for request in state.requests.values():
             self._index_request(request, 1)
 
@@ -119,9 +118,6 @@ class OpenRequests:
         finally:
             self._index_request(request, 1)
 
-    def record_decision(self, request: Request) -> None:
-        request.is_decided, self.decided[request.release_id] = True, request
-
     def allocate_sequence(self) -> int:
         self._state.last_request_sequence += 1
         return self._state.last_request_sequence
@@ -148,7 +144,7 @@ class OpenRequests:
         return [self._by_sequence[sequence] for sequence in sequences[start:end]]
 
     def _index_request(self, request: Request, sign: int) -> None:
-        release_id, network_id = request.release_id, request.network_snapshot_id
+        network_id = request.network_snapshot_id
         self.waiting_count += sign * (not request.attempt)
         if requesters := request.active_requesters:
             add_count(self.payer_counts, requesters[0].analyst, sign)
@@ -162,10 +158,6 @@ class OpenRequests:
         for analyst, size_bytes in request.list_sizes():
             self._total_bytes += sign * size_bytes
             add_count(self._bytes_by_analyst, analyst, sign * size_bytes)
-        if sign < 0:
-            self.decided.pop(release_id, None)
-        elif request.is_decided:
-            self.decided[release_id] = request
         self._index_sequence(request, sign)
 
     def _index_sequence(self, request: Request, sign: int) -> None:

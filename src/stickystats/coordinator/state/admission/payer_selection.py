@@ -25,9 +25,9 @@ def select_payer(
     for requester in request.requesters:
         analyst = requester.analyst
         total = quotas.get_total(analyst, dataset)
-        if total is None or not demand.quota.get_maximum():
+        if total is None or not demand.uncharged.get_maximum():
             return requester
-        charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.quota)
+        charged, cost = quotas.find_tightest_site(analyst, dataset, roster_id, demand.uncharged)
         remaining = total - charged
         if cost <= remaining - quotas.get_account(analyst, dataset).reserved:
             return requester

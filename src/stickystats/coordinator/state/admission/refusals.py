@@ -41,9 +41,7 @@ def refuse_request(
     dataset = request.dataset
     personal_refusals = collect_personal_refusals(archive, request)
     release = RefusedRelease(refusal, personal_refusals, tuple(dict.fromkeys(names)), dataset)
-    if request.delivery.has_lost_commit and not request.is_decided:
-        release = replace(release, has_lost_commit=True)
-    archive.put_refusal(request.release_id, release)
+    archive.put_release(request.release_id, release)
     archive.clear_inherited_contexts(request.release_id)
     if refusal.code == "unavailable":
         for key_group in request.delivery.key_groups:
@@ -59,8 +57,6 @@ def refuse_request(
     for key_group, name in archive.list_aborted_key_groups(request.release_id):
         if name and select_refusal(release, name, False).code != "unavailable":
             archive.release_key_group(key_group)
-    if release.has_lost_commit:
-        archive.rebind_key_groups(request.release_id, is_aborted=True)
     queue.remove_request(request)
 
 

@@ -10,6 +10,8 @@ from stickystats.coordinator.state.admission.command_checks import (
     STALE_SCHEMA,
     CommandChecks,
 )
+from stickystats.coordinator.state.admission.decisions import Decisions
+from stickystats.coordinator.state.admission.drops import Drops
 from stickystats.coordinator.state.admission.gate import Gate
 from stickystats.coordinator.state.admission.idempotency import (
     check_idempotency_key,
@@ -21,11 +23,9 @@ from stickystats.coordinator.state.admission.policies import SitePolicies
 from stickystats.coordinator.state.admission.pooled import PooledMechanisms
 from stickystats.coordinator.state.admission.refusals import QuotaExceeded, redact_refusal
 from stickystats.coordinator.state.admission.saved_release_lookup import add_earlier_release
-from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, Saved
+from stickystats.coordinator.state.admission.unpublished import UnpublishedReleases
+from stickystats.coordinator.state.archive import Archive, IdempotencyRecord, Saved, Unpublished
 from stickystats.coordinator.state.commands import Admit, CloseAttempt, Publish, Refuse
-from stickystats.coordinator.state.drops.redirects import follow_source
-from stickystats.coordinator.state.drops.settlement import record_void_attempts
-from stickystats.coordinator.state.drops.supersession import Supersession
 from stickystats.coordinator.state.model import (
     MAX_REQUESTERS,
     CoordinatorState,
@@ -34,6 +34,7 @@ from stickystats.coordinator.state.model import (
     Requester,
 )
 from stickystats.coordinator.state.numbering import allocate_attempt_number
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.coordinator.state.registry.returning_rosters import find_active_equivalent
 from stickystats.coordinator.state.registry.site_counts import record_mixed_counts
@@ -58,19 +59,15 @@ class Admission:
         self.policies = SitePolicies(state, registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
         self.checks = CommandChecks(state, archive, registry, self.mechanisms)
-        self.catalogue = Catalogue(
-            state, archive, registry, self.queue, self.ledger, self.mechanisms, self.retry_waiting
-        )
-        self.aborts = Aborts(state, archive, self.queue, self.ledger, self.catalogue, observer)
-        self.supersession = Supersession(
-            *(state, archive, registry, self.queue, self.ledger, self.mechanisms),
-            lambda request: self._reserve_request(request, self.ledger.get_demand(request)),
-            self.aborts.withdraw_request,
-        )
+        self.catalogue = Catalogue(state, archive)
+        self.aborts = Aborts(state, archive, self.queue, self.ledger, observer)
+        self.unpublished = UnpublishedReleases(state, archive, self.queue, self.catalogue)
+        self.drops = Drops(state, archive, registry, self.queue, self.aborts, self.unpublished)
         self.cancellations = Cancellations(
-            *(state, archive, self.queue, self.ledger.quotas, self.gate),
-            self._confirm_request,
-            self.aborts.withdraw_request,
+            state, archive, self.queue, self.gate, self.aborts.withdraw_request
+        )
+        self.decisions = Decisions(
+            state, archive, self.ledger, self.gate, self.cancellations, self.drops
         )
         self.open_counts = self.queue.holder_counts
         self.open_network_counts = self.queue.network_counts
@@ -102,12 +99,12 @@ class Admission:
         )
 
     def admit(self, command: Admit) -> bytes:
-        """Return the id of the release, which is now saved or open, or raise `Refused`."""
+        """Return the id of the release, which is now decided or open, or raise `Refused`."""
         network_id = self.checks.check_command(command)
         new_key = check_idempotency_key(self._archive, command)
         request = self.create_request(command, network_id)
         release_id, key_group = request.release_id, 0
-        if not isinstance(self._archive.get_release(release_id), Saved):
+        if not isinstance(self._archive.get_release(release_id), Saved | Unpublished):
             self.gate.check_dataset(command.dataset)
             request = self._join_or_open_request(request, command)
             if release_id not in self._state.requests:
@@ -122,40 +119,29 @@ class Admission:
 
     def close(self, entry: CloseAttempt) -> None:
         request = self._state.requests.get(entry.release_id)
-        if request is None or request.attempt != entry.attempt or self._is_superseded(request):
+        if request is None or request.attempt != entry.attempt:
             return
-        if isinstance(entry, Publish) and request.withdrawal:
-            return  # The operator abandoned it while this entry was being replicated.
-        if isinstance(entry, Publish | Refuse) and entry.are_predecessors_void:
-            record_void_attempts(self._state, request.supersedes)
         if isinstance(entry, Publish):
-            self.ledger.publish(request)
             self.catalogue.save_release(request, entry.document, entry.part_keys)
-            # Otherwise the entry's origin names the only payer.
-            if request.votes.earlier_payers or not request.votes.time_ms:
-                self.catalogue.record_payers(self.ledger.payers.create_decision(request))
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
             self.queue.remove_request(request)
-        elif isinstance(entry, Refuse):
+        elif isinstance(entry, Refuse) and not request.is_decided:  # A deposed leader's is late.
             self.aborts.close_refused_attempt(request, entry)
-        self.retry_waiting(request.dataset)
+            self.retry_waiting(request.dataset)
+        elif not self.drops.end_request(request):
+            self.unpublished.close_request(request)
 
     def retry_waiting(self, dataset_name: str | None = None) -> None:
         """Call after a change that can decide a waiting request of the dataset, or of any."""
         for name in [dataset_name] if dataset_name else self._state.datasets:
             self._state.datasets[name].needs_retry = True
 
-    def supersede(self, dataset_name: str) -> None:
-        """Admit again each request that needs a site which left the roster."""
-        self.supersession.start_sweep(dataset_name)
-        self.retry_waiting(dataset_name)
-
     def check_budgets(self, request: Request, demand: Demand) -> bool:
         """Return whether the request fits now. Raise `Refused` if it never can."""
         return self.ledger.budgets.check_amounts(
-            request.dataset, demand.uncharged, demand.unreserved, demand.site_order
+            request.dataset, demand.uncharged, demand.unreserved
         )
 
     def select_payer(self, request: Request, demand: Demand) -> Requester | None:
@@ -168,11 +154,6 @@ class Admission:
         self.gate.clear_cache()
         self.policies.clear_cache()
         self.mechanisms.clear_cache()
-
-    def _is_superseded(self, request: Request) -> bool:
-        """A roster change takes effect at once, also for the requests that its sweep has left."""
-        is_sweeping = self._state.datasets[request.dataset].supersession_sweep is not None
-        return is_sweeping and self.supersession.needs_dropped_site(request)
 
     def _join_or_open_request(self, request: Request, command: Admit) -> Request:
         existing = self._state.requests.get(request.release_id)
@@ -211,9 +192,13 @@ class Admission:
             self.retry_request(request)
 
     def retry_request(self, request: Request) -> None:
-        is_closed = not self._state.datasets[request.dataset].is_open
-        is_superseded = self._is_superseded(request)
-        if must_wait("unreserved", {"roster_changing": is_superseded, "dataset_closed": is_closed}):
+        dataset = self._state.datasets[request.dataset]
+        is_dropped = dataset.drop_sweep and self.drops.list_dropped_sites(request)
+        conditions: dict[Event, object] = {
+            "roster_changing": is_dropped,
+            "dataset_closed": not dataset.is_open,
+        }
+        if must_wait("unreserved", conditions):
             return
         try:
             with self.queue.update_request(request):
@@ -233,9 +218,6 @@ class Admission:
             self._archive.put_network(*equivalent)
             raise Refused(STALE_SCHEMA, "the snapshot has moved to the returning roster")
         self._registry.check_roster_is_active(network_id)
-        if self.checks.has_other_forms(command) and dataset.supersession_sweep:
-            # It may repeat a request that the sweep has yet to move here, in its earlier form.
-            raise Refused(STALE_SCHEMA, "pending releases are moving to a new roster")
         self.queue.check_capacity(request.analyst, sum(size for _, size in request.list_sizes()))
         self.policies.check_request(command, request)
         if has_older_pin := self.checks.has_older_pin(command, network_id):
@@ -261,13 +243,10 @@ class Admission:
         demand = self.ledger.get_demand(request)
         fits = self.check_budgets(request, demand)
         payer = self.select_payer(request, demand)
-        dataset = self._state.datasets[request.dataset]
         conditions: dict[Event, object] = {
             "budget_reserved": not fits,
             "quota_reserved": payer is None,
             "site_unchecked": not is_confirmed,
-            "site_settling": dataset.is_settling,
-            "roster_changing": dataset.supersession_sweep,
         }
         if must_wait("unreserved", conditions):
             return False

@@ -20,8 +20,7 @@ def has_later_release(archive: Archive, request: Request) -> bool:
     saved = latest and archive.get_release(latest[0])
     if not isinstance(saved, Saved):
         return False
-    entry = archive.get_catalogue_entry(saved.number)
-    return archive.get_origin(saved.number, entry, "").attempt > request.attempt
+    return archive.read_origin(saved.number).attempt > request.attempt
 
 
 def index_release(archive: Archive, request: Request, is_latest: bool = True) -> None:

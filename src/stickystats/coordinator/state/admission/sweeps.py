@@ -17,11 +17,11 @@ def continue_sweeps(state: CoordinatorState, admission: Admission, *, only_new: 
     """A replica applies many entries at once, so only `ContinueSweeps` takes later steps."""
     admission.cancellations.continue_revocation_sweeps(only_new=only_new)
     for name, dataset in state.datasets.items():
-        running = dataset.supersession_sweep or dataset.retry_sweep
+        running = dataset.drop_sweep if dataset.is_dropping else dataset.retry_sweep
         if only_new and running is not None and running.next_sequence:
             continue
-        admission.supersession.continue_sweep(name)
-        if dataset.supersession_sweep is not None:
+        admission.drops.continue_sweep(name)
+        if dataset.is_dropping:
             continue
         if dataset.needs_retry and dataset.retry_sweep is None:
             dataset.needs_retry, dataset.retry_sweep = False, admission.queue.create_sweep()

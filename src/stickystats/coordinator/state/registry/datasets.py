@@ -1,7 +1,7 @@
 """Analysts, sites, datasets and rosters in the coordinator's replicated state."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive, NetworkRecord
@@ -34,7 +34,6 @@ from stickystats.protocol.roster import (
     Member,
     Roster,
     check_roster,
-    get_roster_id,
 )
 from stickystats.query.events.event_order import check_union_extension, rank_added_columns
 from stickystats.query.identity import get_network_snapshot_id
@@ -51,7 +50,6 @@ class Registry:
         self._archive = archive
         self.analysts = Analysts(state)
         self.sign_on = SignOn(state, self.analysts)
-        self.open_roster_ids: Iterable[bytes] = ()  # A live view of those of the open requests.
 
     def get_dataset(self, name: str) -> Dataset:
         if name not in self._state.datasets:
@@ -143,7 +141,7 @@ class Registry:
     def get_offers(self, site: str) -> dict[str, DatasetOffer]:
         offers = {}
         for name, dataset in self._state.datasets.items():
-            roster_ids = (dataset.roster_id, *dataset.list_proposed_roster_ids())
+            roster_ids = filter(None, (dataset.roster_id, dataset.proposed_roster_id))
             rosters = tuple(map(self._archive.get_roster, roster_ids))
             if any(site in roster.site_names for roster in rosters):
                 digests = schemas.list_offered_digests(dataset)
@@ -221,18 +219,20 @@ class Registry:
         if site.position is None or position.sequence > site.position.sequence:
             site.position = position
 
+    def record_positions(self, positions: dict[str, Position]) -> None:
+        for site_name, position in positions.items():
+            self.record_position(site_name, position)
+
     def record_event(self, site_name: str, event: SiteEvent) -> None:
         site = self._state.sites[site_name]
         if event.number > site.event_number:
             site.event_number, site.datasets = event.number, event.datasets
             self.record_position(site_name, event.position)
 
-    def refresh_dataset(
-        self, name: str, needs_drain: Callable[[bytes], bool] | None = None
-    ) -> bool:
+    def refresh_dataset(self, name: str) -> bool:
         """Derive totals, roster and current snapshot from the sites' views.
 
-        Return whether the proposed roster became active. It waits if `needs_drain` of its id.
+        Return whether the proposed roster became active.
         """
         dataset = self._state.datasets[name]
         for site in self._state.sites:
@@ -240,23 +240,20 @@ class Registry:
                 dataset.totals[site] = parse_amount(view.total)
                 dataset.account_offsets.setdefault(site, Account())
         if dataset.is_proposal_restored and self._has_competing_roster(name):
-            dataset.proposed_roster_id, dataset.transitional_roster_ids = None, {}
+            dataset.proposed_roster_id = None
             self._state.offer_version += 1
         dataset.is_proposal_restored &= dataset.proposed_roster_id is not None
-        proposed_ids = dataset.list_proposed_roster_ids()
+        roster_id = dataset.proposed_roster_id or dataset.roster_id
         is_activated = (
-            bool(proposed_ids)
-            and dataset.supersession_sweep is None
-            and not self._has_unreported_member(proposed_ids[0])
-            and not self._drops_unchecked_site(dataset.roster_id, proposed_ids[0])
-            and not any(self.get_unready_sites(name, roster_id) for roster_id in proposed_ids)
+            dataset.proposed_roster_id is not None
+            and not self._has_unreported_member(roster_id)
+            and not self._drops_unchecked_site(dataset.roster_id, roster_id)
+            and not self.get_unready_sites(name, roster_id)
         )
-        dataset.is_draining = bool(is_activated and needs_drain and needs_drain(proposed_ids[0]))
-        is_activated = is_activated and not dataset.is_draining
-        roster_id = proposed_ids[0] if is_activated else dataset.roster_id
+        roster_id = roster_id if is_activated else dataset.roster_id
         dataset.missing_sites = self._find_missing_sites(name, roster_id)
         if is_activated:
-            index_rosters(self._archive, dataset.roster_id, *proposed_ids)
+            index_rosters(self._archive, dataset.roster_id, roster_id)
             dataset.roster_id, dataset.proposed_roster_id = roster_id, None
             dataset.lost_roster_id = None
             self._state.offer_version += 1
@@ -304,17 +301,14 @@ class Registry:
         return range(active.version + 1, roster.version)
 
     def _has_competing_roster(self, name: str) -> bool:
-        """Return whether a member has pinned a later roster that is not of the pending proposal."""
+        """Return whether a member has pinned a later roster that is not the proposed one."""
         dataset = self._state.datasets[name]
-        active, proposed_ids = (
-            self._archive.get_roster(dataset.roster_id),
-            dataset.list_proposed_roster_ids(),
-        )
+        active = self._archive.get_roster(dataset.roster_id)
         views = filter(None, (self.get_view(site, name) for site in active.site_names))
-        other_ids = {item for view in views for item in view.roster_ids}.difference(proposed_ids)
-        rosters = map(self._archive.find_roster, other_ids)
-        return bool(proposed_ids) and any(
-            it is None or it.version > active.version for it in rosters
+        pinned_ids = {item for view in views for item in view.roster_ids}
+        rosters = map(self._archive.find_roster, pinned_ids - {dataset.proposed_roster_id})
+        return dataset.proposed_roster_id is not None and any(
+            roster is None or roster.version > active.version for roster in rosters
         )
 
     def _has_unreported_member(self, roster_id: bytes) -> bool:
@@ -334,14 +328,13 @@ class Registry:
         return any(self._state.is_site_unchecked(site) for site in dropped_sites)
 
     def get_unready_sites(self, dataset_name: str, roster_id: bytes) -> list[str]:
-        """Return the members that lack the roster or a snapshot, or have unsettled attempts."""
+        """Return the members that lack the roster or a snapshot."""
         return [
             site
             for site in self._archive.get_roster(roster_id).site_names
             if (view := self.get_view(site, dataset_name)) is None
             or roster_id not in view.roster_ids
             or self._get_current_snapshot(site, dataset_name) is None
-            or dataset_name in self._state.sites[site].unsettled_attempts.values()
         ]
 
     def create_network(
@@ -495,7 +488,6 @@ class Registry:
         dataset.is_proposal_restored = False
         if dataset.proposed_roster_id is None:
             dataset.lost_roster_id = None
-        dataset.transitional_roster_ids = self.create_transitional_rosters(active, command.sites)
 
     def _select_version(self, active: Roster, command: commands.ProposeRoster) -> int:
         """A repeat of the last of several changes that a rollback lost gets that roster's id."""
@@ -517,31 +509,6 @@ class Registry:
         newest_versions = (max((it.version for it in rosters), default=0) for rosters in pins)
         newest_version = max(active.version + 1, min(newest_versions, default=0))
         return max(equal_versions, default=newest_version)
-
-    def create_transitional_rosters(
-        self, active: Roster, sites: tuple[str, ...]
-    ) -> dict[bytes, bytes]:
-        """Return the rosters that finish open attempts when `sites` both adds and drops.
-
-        The other sites may have committed such an attempt. An added site could then refuse it, and
-        would also charge for draws that the analyst's quota did not reserve.
-        """
-        roster_ids = [get_roster_id(active), *self.list_open_roster_ids(active.dataset)]
-        transitional_ids = {}
-        for roster_id in dict.fromkeys(roster_ids):
-            members = self._archive.get_roster(roster_id).site_names
-            remaining = tuple(site for site in members if site in sites)
-            if 0 < len(remaining) < min(len(members), len(sites)):
-                # With the outgoing version, so sites unpin it once its attempts have closed.
-                transitional_ids[roster_id] = self._create_roster(
-                    active.dataset, active.lineage, active.version, remaining
-                )
-        return transitional_ids
-
-    def list_open_roster_ids(self, name: str) -> list[bytes]:
-        """Return the rosters that the dataset's open requests use, or that a sweep gives them."""
-        ids = {*self.open_roster_ids, *self._state.datasets[name].successor_roster_ids.values()}
-        return sorted(item for item in ids if self._archive.get_roster(item).dataset == name)
 
     def _check_sites_are_joined(self, sites: Sequence[str]) -> None:
         if unknown := [site for site in sites if site not in self._state.sites]:

@@ -1,6 +1,7 @@
 """What the operator sees of sites, invitations, rosters and schema versions."""
 
 from collections.abc import Callable
+from itertools import filterfalse
 from typing import Literal
 
 import msgspec
@@ -35,12 +36,13 @@ class MemberOverview(msgspec.Struct, forbid_unknown_fields=True):
     state: str = ""  # A `SiteState`, which is not replicated. The server sets it.
 
 
-class HoldingRelease(msgspec.Struct, forbid_unknown_fields=True):
-    """A decided release for which an approved roster waits; see `drops.supersession`."""
+class DecidedRelease(msgspec.Struct, forbid_unknown_fields=True):
+    """It waits for sites that are down. The drop of one closes it as unpublished."""
 
     id: str
     analyst: str
-    cost: str  # The most that a site has charged for it, in the unit of the budgets.
+    cost: str  # The most that a site is charged for it, in the unit of the budgets.
+    waiting_for: list[str]
 
 
 class DatasetOverview(msgspec.Struct, forbid_unknown_fields=True):
@@ -51,7 +53,7 @@ class DatasetOverview(msgspec.Struct, forbid_unknown_fields=True):
     roster: str
     proposed_roster: str | None
     sites: list[MemberOverview]
-    holding_releases: list[HoldingRelease]
+    decided_releases: list[DecidedRelease]
     default_margin: DefaultMargin | None = None
 
 
@@ -75,19 +77,18 @@ def describe_network(
         elif site is None or site.is_authority_lost:  # A rollback can have lost its joining.
             overview.state = "disconnected"
         sites.append(overview)
-    return NetworkOverview(sites, [_describe_dataset(machine, name) for name in state.datasets])
+    datasets = [_describe_dataset(machine, name, is_site_up) for name in state.datasets]
+    return NetworkOverview(sites, datasets)
 
 
-def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview:
+def _describe_dataset(
+    machine: CoordinatorMachine, name: str, is_site_up: Callable[[str], bool]
+) -> DatasetOverview:
     dataset = machine.state.datasets[name]
     target_id = dataset.proposed_roster_id or dataset.roster_id
     active = machine.archive.get_roster(dataset.roster_id)
     active_names = set(active.site_names)
     target_names = set(machine.archive.get_roster(target_id).site_names)
-    rosters = {
-        roster_id: machine.archive.get_roster(roster_id)
-        for roster_id in dataset.list_proposed_roster_ids() or [target_id]
-    }
     members = []
     for site in sorted(active_names | target_names):
         member = MemberOverview(site, "member", None, None, [])
@@ -102,11 +103,7 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         if site in target_names:
             is_pending: dict[PendingStep, bool] = {
                 "approve dataset": view is None,
-                "approve roster": view is not None
-                and any(
-                    site in roster.site_names and roster_id not in view.roster_ids
-                    for roster_id, roster in rosters.items()
-                ),
+                "approve roster": view is not None and target_id not in view.roster_ids,
                 "approve schema": view is not None and not has_latest_schema(dataset, view),
                 "publish": not member.schema_version
                 or get_request_schema(dataset.schemas, member.schema_version)
@@ -122,20 +119,21 @@ def _describe_dataset(machine: CoordinatorMachine, name: str) -> DatasetOverview
         dataset.roster_id.hex(),
         None if dataset.proposed_roster_id is None else dataset.proposed_roster_id.hex(),
         members,
-        list_holding_releases(machine, name),
+        _list_decided_releases(machine, name, is_site_up),
         get_default_margin(machine, name),
     )
 
 
-def list_holding_releases(machine: CoordinatorMachine, name: str) -> list[HoldingRelease]:
-    dataset = machine.state.datasets[name]
-    if not dataset.is_draining or dataset.proposed_roster_id is None:
-        return []
-    return [
-        HoldingRelease(
-            request.release_id.hex(), request.analyst, format_amount(sum(request.costs.values()))
-        )
-        for request in machine.admission.supersession.list_holding_requests(
-            dataset.proposed_roster_id
-        )
-    ]
+def _list_decided_releases(
+    machine: CoordinatorMachine, name: str, is_site_up: Callable[[str], bool]
+) -> list[DecidedRelease]:
+    down_sites, releases = sorted(filterfalse(is_site_up, machine.state.sites)), []
+    for request in machine.state.requests.values() if down_sites else ():
+        if request.dataset == name and request.is_decided:
+            members = machine.archive.get_network(request.network_snapshot_id).snapshots_by_site
+            if sites := [site for site in down_sites if site in members]:
+                cost = format_amount(sum(request.costs.values()))
+                releases.append(
+                    DecidedRelease(request.release_id.hex(), request.analyst, cost, sites)
+                )
+    return releases

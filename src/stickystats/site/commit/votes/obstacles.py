@@ -46,7 +46,7 @@ def plan_obstacle(
 
 def complete_entry(job: DrawJob, values: DrawValues) -> PrepareAttempt | None:
     """Return the entry of a finished job, or `None` to postpone the vote."""
-    is_vote_lost = bool(job.entry.signed_attempt)
+    is_vote_lost = job.entry.is_vote_lost
     if isinstance(values, Refusal):
         return plan_obstacle("events_invalid", job.entry, is_vote_lost=is_vote_lost, refusal=values)
     if isinstance(values, str):
@@ -55,6 +55,6 @@ def complete_entry(job: DrawJob, values: DrawValues) -> PrepareAttempt | None:
 
 
 def refuse_for_drift(step: AnyAttemptEntry | DrawJob | None) -> AnyAttemptEntry | DrawJob | None:
-    if isinstance(step, PrepareAttempt) and step.refusal is None and not step.signed_attempt:
+    if isinstance(step, PrepareAttempt) and step.refusal is None and not step.is_vote_lost:
         return replace(step, refusal=DRIFT_REFUSAL)
     return step

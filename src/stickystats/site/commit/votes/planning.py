@@ -95,7 +95,6 @@ class PreparePlanner:
             release_id=request.release_id,
             analyst=request.analyst,
             purpose=request.purpose,
-            supersedes=(),
             snapshot=self._validator.find_snapshot(network or b""),
             draws=tuple(RequestedDraw(b"", item, "0", ()) for item in request.definitions),
             refusal=INTERRUPTED_REFUSAL,
@@ -113,7 +112,7 @@ class PreparePlanner:
         The ledger checks roster, policy and budget itself, when it applies the entry.
         """
         snapshot = dataset.snapshots.get(entry.snapshot)
-        if snapshot is None or snapshot.fingerprint != fingerprint or entry.signed_attempt:
+        if snapshot is None or snapshot.fingerprint != fingerprint or entry.is_vote_lost:
             return False
         for draw in entry.draws:
             if draw.values is None:
@@ -144,8 +143,6 @@ class PreparePlanner:
             return plan_obstacle("protocol_outdated", entry, is_vote_lost=bool(is_decided))
         if entry.refusal is None and self._machine.networks.should_record(request.network_snapshot):
             entry = replace(entry, network_snapshot=request.network_snapshot)
-        if entry.refusal is None and ledger.inherits_vote(dataset, entry):
-            return entry
         if entry.refusal is not None:
             return entry
         saved, added_cost = ledger.read_request(entry)
@@ -158,24 +155,27 @@ class PreparePlanner:
         }
         snapshot = dataset.snapshots[entry.snapshot]
         if request.vote_signatures and not (missing and snapshot.is_retired):
-            signatures, proofs = request.vote_signatures, self._machine.proofs
-            entry = ledger.doubts.find_lost_vote(dataset, entry, signatures, proofs) or entry
+            has_lost_vote = self._machine.restored_releases.has_lost_vote
+            entry = replace(entry, is_vote_lost=has_lost_vote(entry, request.vote_signatures))
         # Checked again when the entry is applied. Here it only saves a scan.
-        refusal = None if entry.signed_attempt else ledger.check_request(dataset, entry, added_cost)
-        if refusal is not None and _awaits_refund(dataset, call, added_cost, time_ms):
-            return plan_obstacle("period_cap_reserved")
+        refusal = None if entry.is_vote_lost else ledger.check_request(dataset, entry, added_cost)
+        if refusal is not None and (
+            _awaits_refund(dataset, call, added_cost, time_ms)
+            or ledger.awaits_outcome(dataset, entry, added_cost)
+        ):
+            return plan_obstacle("limit_reserved")
         if refusal is not None:
             return replace(entry, refusal=refusal)
         fingerprint = snapshot.fingerprint
         if missing and not fingerprint:
-            return plan_obstacle("store_lost", entry, is_vote_lost=bool(entry.signed_attempt))
+            return plan_obstacle("store_lost", entry, is_vote_lost=entry.is_vote_lost)
         draws = (list(missing), list(missing.values()))
         schema = get_validator(dataset, entry.snapshot).schema
         masker = self._sealer.get_masker(entry.roster_id) if statistics[0].pooled else None
         unpaid = tuple(
             statistic
             for draw_id, statistic in missing.items()
-            if not entry.signed_attempt
+            if not entry.is_vote_lost
             and ((record := saved[draw_id][1]) is None or record.state == "refunded")
         )
         job = DrawJob(entry, fingerprint, *draws, schema, masker, unpaid_statistics=unpaid)

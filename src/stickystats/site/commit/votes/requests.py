@@ -65,7 +65,7 @@ class RequestValidator:
     ) -> tuple[PrepareAttempt, list[Statistic]]:
         """Return the log entry for `request`, without values, and the statistic of each draw."""
         header = (time_ms, call.dataset, request.attempt, call.floor, request.release_id)
-        requester = (request.analyst, request.purpose, request.supersedes)
+        requester = (request.analyst, request.purpose)
         try:
             network = self._decode_network_snapshot(request.network_snapshot)
             roster_id = network.roster_id

@@ -96,6 +96,7 @@ class HistoryServer:
         state, reporter = machine.state, self._replica.wake_participant().reporter
         datasets = state.datasets
         is_acknowledged = reporter is not None and reporter.has_checked_position(machine)
+        floors = reporter.acknowledgement.floors if reporter and reporter.acknowledgement else {}
         return LocalState(
             max(missing, key=lambda position: position.sequence, default=None),
             machine.get_views(),
@@ -105,7 +106,7 @@ class HistoryServer:
             list(list_restore_problems(machine.state)),
             [name for name, dataset in datasets.items() if dataset.has_unaccounted_time],
             {
-                name: machine.ledger.doubts.list_awaited_snapshots(item)
+                name: item.list_awaited_snapshots(floors.get(name, 0))
                 for name, item in datasets.items()
             },
             (state.is_cold_start_unchecked or state.is_restore_unchecked) and not is_acknowledged,

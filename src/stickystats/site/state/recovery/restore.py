@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
 from msgspec.structs import replace
 
 from stickystats.consensus.interface import Records
@@ -13,8 +12,8 @@ from stickystats.site.state import commands
 from stickystats.site.state.audit import LOST_TIME_KIND, AuditEvent, AuditTrail
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState, Snapshot
-from stickystats.site.state.recovery.doubts import REPEATED_RELEASE_MARKER, RESTORED_RELEASE_PREFIX
 from stickystats.site.state.recovery.proofs import Proofs
+from stickystats.site.state.recovery.releases import RestoredReleases
 from stickystats.site.state.recovery.settings import merge_settings
 from stickystats.site.state.rosters import find_roster
 from stickystats.site.state.steward.policy_update import describe_policy
@@ -80,13 +79,13 @@ class Restoration:
         self._audit = audit
         self._ledger = ledger
         self._proofs = proofs
+        self.releases = RestoredReleases(state, records, audit, ledger, proofs)
 
     def record_restore(self, entry: commands.RecordRestore) -> None:
         state = self._state
         state.is_restore_unchecked, state.restore_term = True, max(state.restore_term, entry.term)
         # A quorum override has no `RecordColdStart`, and needs a final answer too.
-        state.is_cold_start_unchecked |= True
-        self._ledger.doubts.record_cold_start()
+        state.is_cold_start_unchecked = True
         for dataset in state.datasets.values():
             _expect_repairs(dataset)
         self._audit.append(AuditEvent("restored", state.time_ms, "", entry.cause))
@@ -117,8 +116,6 @@ class Restoration:
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 # The same applies to the standing approval. A new one counts from the same roster.
                 self._set_policy(name, replace(policy, max_dropped_sites=0))
-        if entry.rollback_id != state.coordinator_rollback_id:
-            state.epoch_attempts = None  # Until the site logs that epoch.
         state.coordinator_rollback_id, state.is_restore_unchecked = entry.rollback_id, False
 
     def account_for_lost_time(self, dataset: Dataset, command: commands.AccountForLostTime) -> None:
@@ -148,28 +145,8 @@ class Restoration:
         for release in releases:
             self._check_charges(release)
         for release in releases:
-            self._ledger.doubts.restore_release(self._state.datasets[release.dataset], release)
+            self.releases.restore_release(self._state.datasets[release.dataset], release)
         self._state.event_number = self._state.sequence
-
-    def is_release_repeated(self, release_id: bytes) -> bool:
-        return self._records.get(RESTORED_RELEASE_PREFIX + release_id) == REPEATED_RELEASE_MARKER
-
-    def copy_with_restored_rosters(self, dataset: Dataset, release_id: bytes) -> Dataset:
-        """Return a read-only copy that also pins the rosters of the restore of `release_id`."""
-        record = self._records.get(RESTORED_RELEASE_PREFIX + release_id)
-        if record is None or record == REPEATED_RELEASE_MARKER:
-            return dataset
-        versions = msgspec.msgpack.decode(record, type=dict[bytes, int])
-        return replace(dataset, roster_versions=versions | dataset.roster_versions)
-
-    def repeat_release(self, dataset: Dataset, entry: commands.PrepareAttempt) -> None:
-        """Vote on a restored release again, so that its values may leave as after a commit."""
-        dataset = self.copy_with_restored_rosters(dataset, entry.release_id)
-        if (refusal := self._ledger.save_charged_values(dataset, entry)) is None:
-            self._records.put(RESTORED_RELEASE_PREFIX + entry.release_id, REPEATED_RELEASE_MARKER)
-        outcome = "accepted" if refusal is None else f"{refusal.code}: {refusal.detail}"
-        detail = f"release {entry.release_id.hex()}, {outcome}"
-        self._audit.append(AuditEvent("repeat_release", entry.time_ms, entry.dataset, detail))
 
     def resume_site(self, command: commands.Resume) -> None:
         state = self._state
@@ -177,7 +154,6 @@ class Restoration:
             raise ValueError("the ledger position was not signed by this site")
         missing = state.missing_position
         if missing is None and command.position.sequence <= state.restored_sequence:
-            # The site serves already, so the command's open attempts may have closed since.
             self._check_lineages(command.unconfirmed_views)
             return self._merge_views(command.unconfirmed_views)
         if missing is not None and command.position.sequence < missing.sequence:
@@ -189,16 +165,9 @@ class Restoration:
         self._check_lineages(views)
         if loss := next(self._describe_lost_steps(command), None):
             raise ValueError(f"{loss}; the ledger was rolled back again, so repeat the restore")
-        for attempt in command.open_attempts.values():
-            self._check_charges(attempt)
-        self._ledger.doubts.restore_open_attempts(command.open_attempts)
         for name, dataset in state.datasets.items():
-            dataset.closed_ranges = command.closed_ranges.get(name, ())
-            if command.superseded_attempts is not None:
-                self._ledger.doubts.refund_closed_attempts(name, command.superseded_attempts)
-        if command.rollback_id not in (None, state.coordinator_rollback_id):
-            # It started after `open_attempts` were read.
-            self._ledger.doubts.start_epoch(state.epoch_attempts)
+            dataset.raise_question_floor()
+            dataset.awaited_snapshots = command.awaited_snapshots.get(name, {})
         # Sequences jump ahead, so that the next position and event supersede the lost ones.
         state.restored_sequence = max(state.restored_sequence, command.position.sequence)
         state.sequence = max(state.sequence, state.restored_sequence)
@@ -206,7 +175,7 @@ class Restoration:
         state.is_resume_unchecked = not any(
             dataset.has_unaccounted_time for dataset in state.datasets.values()
         )
-        state.missing_position = state.epoch_attempts = None
+        state.missing_position = None
         detail = f"restored through ledger sequence {state.restored_sequence}"
         self._audit.append_steward_event("resume", "", detail)
         self._merge_views(views)

@@ -154,7 +154,7 @@ class Administration:
             record_changes(self._state, dataset, list_changed_settings(command))
         elif isinstance(command, commands.SetBudget):
             record_changes(self._state, dataset, [TOTAL_SETTING])
-        elif type(command) is commands.PinRoster and not command.is_restored:
+        elif isinstance(command, commands.PinRoster) and not command.is_restored:
             record_manual_approval(self._state, command.roster, self._get_roster)
 
     def can_pin_offered_roster(self, roster: Roster) -> bool:
@@ -246,11 +246,8 @@ class Administration:
     def _pin_roster(self, dataset: Dataset, command: commands.PinRoster) -> str:
         roster = command.roster
         roster_id = self._save_roster(command.dataset, dataset, roster)
-        if isinstance(command, commands.PinTransitionalRoster):
-            # It has the outgoing roster's version, and the last key of a version is the newest.
-            dataset.roster_versions = {roster_id: roster.version} | dataset.roster_versions
-        else:
-            dataset.roster_versions[roster_id] = roster.version
+        dataset.roster_versions[roster_id] = roster.version
+        dataset.raise_question_floor()  # The site may be returning from a drop.
         dataset.has_unconfirmed_roster |= command.is_restored
         return f"roster version {roster.version} of {len(roster.members)} sites, {roster_id.hex()}"
 

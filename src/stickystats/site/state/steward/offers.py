@@ -29,13 +29,12 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # What the site has approved already, to show the difference.
     previous_roster: Roster | None = None
     previous_schema_count: int = 0
-    is_transitional: bool = False  # The roster only finishes the releases in progress at a change.
     is_optional: bool = False  # The site already serves the roster, under its standing approval.
 
     @property
     def digest(self) -> str:
         roster_id = b"" if self.roster is None else get_roster_id(self.roster)
-        texts = ("transitional" if self.is_transitional else self.kind, self.dataset, self.unit)
+        texts = (self.kind, self.dataset, self.unit)
         return hash_fields("approval", *map(str.encode, texts), roster_id, *self.schemas).hex()
 
     def create_command(self, budget: Cost | None) -> commands.StewardCommand:
@@ -49,8 +48,6 @@ class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             if self.roster is None:
                 count = self.previous_schema_count
                 return commands.ApproveSchemas(self.dataset, self.schemas[count:], count)
-            if self.is_transitional:
-                return commands.PinTransitionalRoster(self.dataset, self.roster)
             return commands.PinRoster(self.dataset, self.roster)
         if budget is None or budget.unit != self.unit:
             raise ValueError(
@@ -82,9 +79,8 @@ def list_approvals(machine: SiteMachine, offers: Mapping[str, DatasetOffer]) -> 
         # The baseline is the active roster if it is pinned, and otherwise the newest pinned one.
         active_ids = [item for item in map(get_roster_id, rosters[:1]) if item in pinned]
         previous = machine.get_roster(max(active_ids or pinned, key=pinned.__getitem__))
-        transitional = offer.rosters[2:]
         approvals += [
-            Approval("roster", name, dataset.unit, roster, (), previous, 0, roster in transitional)
+            Approval("roster", name, dataset.unit, roster, (), previous)
             for roster in rosters
             if get_roster_id(roster) not in pinned
         ]

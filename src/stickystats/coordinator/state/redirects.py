@@ -1,4 +1,4 @@
-"""Follows the redirects that superseded requests leave.
+"""Follows the redirects that drops left, up to version 0.8.0.
 
 Version 0.6.0 could give the requests that shared a release different successors. Such a redirect
 has a target for each source digest, and for each analyst whose sources all have the same target.
