@@ -3,7 +3,7 @@
 python -m tests.simulation --count 100000 --processes 16
 python -m tests.simulation --count 100000 --preset mix     every preset, by `MIX_WEIGHTS`
 python -m tests.simulation --first 1234 --count 1          replay one seed
-python -m tests.simulation --plant all --count 100         find seeds that detect planted bugs
+python -m tests.simulation --inject all --count 100         find seeds that detect injected bugs
 """
 
 import argparse
@@ -15,7 +15,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import NamedTuple
 
-from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.injected_bugs import INJECTED_BUGS
 from tests.simulation.profile import PRESETS, select_mix_preset
 from tests.simulation.runner import is_detection, run_seeds
 from tests.simulation.simulation import Simulation
@@ -41,7 +41,7 @@ def parse_arguments():
     parser.add_argument(
         "--preset", choices=[MIX, *PRESETS], help="default: swarm, or that of the bug"
     )
-    parser.add_argument("--plant", choices=["all", *PLANTED_BUGS], help="plant a bug first")
+    parser.add_argument("--inject", choices=["all", *INJECTED_BUGS], help="inject a bug first")
     return parser.parse_args()
 
 
@@ -64,9 +64,9 @@ def iterate_results(executor, arguments, preset, bug_name=None):
     return (future.result() for future in futures)
 
 
-def search_planted_bug(executor, arguments, bug_name):
+def search_injected_bug(executor, arguments, bug_name):
     """Print how often the bug is detected, and return whether it is."""
-    preset = arguments.preset or PLANTED_BUGS[bug_name].preset
+    preset = arguments.preset or INJECTED_BUGS[bug_name].preset
     detections = [
         failure
         for result in iterate_results(executor, arguments, preset, bug_name)
@@ -118,10 +118,10 @@ def main():
     gc.freeze()
     gc.set_threshold(100_000)
     with ProcessPoolExecutor(min(arguments.processes, arguments.count)) as executor:
-        if arguments.plant is None:
+        if arguments.inject is None:
             return run_simulations(executor, arguments)
-        names = PLANTED_BUGS if arguments.plant == "all" else [arguments.plant]
-        results = [search_planted_bug(executor, arguments, name) for name in names]
+        names = INJECTED_BUGS if arguments.inject == "all" else [arguments.inject]
+        results = [search_injected_bug(executor, arguments, name) for name in names]
     return all(results)
 
 

@@ -70,20 +70,20 @@ def submit_body(node, analyst, body, key, **changes):
     return node.request(submit_command)
 
 
-def _select_node(world):
+def select_node(world):
     return world.random.choice(world.api_nodes or world.coordinator.nodes)
 
 
 def confirm_command(world, command):
     """Submit `command` to any replica, and return whether it is known to have taken effect."""
-    node = _select_node(world)
+    node = select_node(world)
     outcome = yield node.request(lambda coordinator, resolve: coordinator.submit(command, resolve))
     return outcome is not None and outcome.refusal is None
 
 
 def read_state(world, read_machine):
     """Read any replica behind a barrier, as the API does. Return `None` if the replica stops."""
-    node = _select_node(world)
+    node = select_node(world)
 
     def request_read(coordinator, resolve):
         node.replica.request_read(lambda: resolve(read_machine(coordinator.machine)))

@@ -13,7 +13,6 @@ class Prepare(Message, frozen=True):
     definitions: tuple
     analyst: str
     purpose: str
-    supersedes: tuple = ()
     schema_version: int = 0
     vote_signatures: bytes = b""
     requires_charged_draws: bool = False
@@ -29,13 +28,11 @@ class Commit(Message, frozen=True):
 class Abort(Message, frozen=True):
     dataset: str
     attempt: int
-    keeps_charge: bool | None = None
 
 
 class Vote(Message, frozen=True):
     attempt: int
     refusal: Refusal | None
-    are_predecessors_void: bool = False
 
 
 class Postponed(Message, frozen=True):
@@ -49,8 +46,6 @@ class Committed(Message, frozen=True):
 
 class Aborted(Message, frozen=True):
     attempt: int
-    is_charged: bool
-    is_in_doubt: bool = False
 
 
 class NotPrepared(Message, frozen=True):
@@ -76,8 +71,7 @@ def join_calls(*calls):
         return messages.Prepare(first.dataset, first.floor, tuple(requests))
     if isinstance(first, Commit):
         return messages.Commit(first.dataset, numbers)
-    decided = {call.attempt: call.keeps_charge for call in calls if call.keeps_charge is not None}
-    return messages.Abort(first.dataset, numbers, decided)
+    return messages.Abort(first.dataset, numbers)
 
 
 def split_call(body):
@@ -88,7 +82,7 @@ def split_call(body):
         ]
     if isinstance(body, messages.Commit):
         return [Commit(body.dataset, number) for number in body.attempts]
-    return [Abort(body.dataset, number, body.keeps_charge.get(number)) for number in body.attempts]
+    return [Abort(body.dataset, number) for number in body.attempts]
 
 
 def split_answer(body, answer):
@@ -97,12 +91,11 @@ def split_answer(body, answer):
             case messages.Votes() if number in answer.postponed:
                 return Postponed(number)
             case messages.Votes():
-                return Vote(number, answer.refusals.get(number), number in answer.void_predecessors)
+                return Vote(number, answer.refusals.get(number))
             case messages.Committed():
                 return Committed(number, answer.sealed)
             case messages.Aborted():
-                assert number in (*answer.refunded, *answer.charged, *answer.in_doubt)
-                return Aborted(number, number in answer.charged, number in answer.in_doubt)
+                return Aborted(number)
         return (NotPrepared if isinstance(answer, messages.NotPrepared) else Failure)(number)
 
     return list(map(get_part, body.attempts))

@@ -135,16 +135,14 @@ class HonestSite(DirectGroup):
         assert errors == [None]
 
 
-def create_prepare(attempt, queries, roster=ROSTER, snapshots=None, floor=0, supersedes=()):
+def create_prepare(attempt, queries, roster=ROSTER, snapshots=None, floor=0):
     """Return a valid call for `queries`, which may also be raw definitions."""
     roster_id, snapshots = get_roster_id(roster), snapshots or ("s0",) * len(roster.members)
     definitions = tuple(getattr(query, "definition", query) for query in queries)
     network_id = get_network_snapshot_id(roster_id, roster.lineage, snapshots)
     release_id = get_release_id(network_id, list(map(get_statistic_id, definitions)))
     network = messages.encode(messages.NetworkSnapshot(roster_id, tuple(snapshots)))
-    return Prepare(
-        DATASET, attempt, floor, release_id, network, definitions, "ana", "", tuple(supersedes)
-    )
+    return Prepare(DATASET, attempt, floor, release_id, network, definitions, "ana", "")
 
 
 class HonestCoordinator(DirectGroup):

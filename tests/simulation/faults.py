@@ -4,7 +4,7 @@ from math import inf
 from typing import NamedTuple
 
 from tests.simulation.hosts import SYNC_MS
-from tests.simulation.lost_time import has_justified_lost_time
+from tests.simulation.model.lost_time import has_justified_lost_time
 from tests.simulation.scheduler import wait_until
 from tests.support.memory_disk import Files, SimulatedCrash
 

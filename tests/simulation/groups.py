@@ -11,17 +11,15 @@ from stickystats.protocol.document import assemble_document
 from stickystats.protocol.signed_values import SIGNATURE_SIZE_BYTES, InvalidReply
 from stickystats.query.events.vocabulary import get_unavailable_vocabulary
 from stickystats.query.statistics.binding import BoundRelease
-from stickystats.query.statistics.pooled import read_mechanism
 from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from stickystats.site.state import commands as site_commands
-from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
+from tests.simulation.coordinator_observer import CoordinatorObserver
 from tests.simulation.fixtures import Table, get_site_keys
-from tests.simulation.forgeries import forge_payers, forge_status
+from tests.simulation.forgeries import forge_records, forge_status
 from tests.simulation.hosts import Group
-from tests.simulation.log_observer import LogObserver
 from tests.simulation.replay import serve_reads
-from tests.simulation.scheduler import require
+from tests.simulation.site_observer import SiteObserver
 from tests.simulation.site_services import SiteServices
 
 
@@ -47,17 +45,18 @@ class SiteGroup(Group):
         self.store_holders = {}  # By store key: the nodes that have an intact copy.
         self.is_added = not genesis
         self.had_lost_time = False  # With a cause, in entries that a rollback has discarded.
-        self._logged_epoch = 0
-        self.highest_epoch = 0  # That it has logged, even if a rollback has lost the entry.
+        self._observer = SiteObserver(world, name, self.history)
+
+    @property
+    def highest_epoch(self):
+        return self._observer.highest_epoch
 
     def save_models(self):
         return self.world.scheduler.now_ms
 
     def roll_back_models(self, backup_ms):
         self.world.counters["site rolled back"] += 1
-        self._logged_epoch = 0
-        for model in self.world.models.values():
-            model.roll_back_site(self.name, backup_ms)
+        self._observer.roll_back_models(backup_ms)
 
     def create_application(self, node, handle):
         world = self.world
@@ -105,48 +104,26 @@ class SiteGroup(Group):
         return compute_noisy_values(true_values, job, self._keys.noise_key)
 
     def inspect_command(self, application, command):
-        if not (position := application.machine.state.log_position):
-            return
-        message = f"P8: {self.name} obeyed a message of an earlier epoch"
-        require(position.epoch >= self._logged_epoch, message)
-        self._logged_epoch = position.epoch
-        self.highest_epoch = max(self.highest_epoch, position.epoch)
         entry = site_commands.decode_entry(command)
-        if isinstance(entry, site_commands.RecordSourceCheck) and entry.is_drifted:
-            site = self.world.models[entry.dataset].sites[self.name]
-            site.drift_report_ms = self.world.scheduler.now_ms
-        call_position = isinstance(entry, site_commands.AttemptBatch) and entry.log_position
-        if call_position and call_position.epoch < position.epoch:
-            require(not self.history.entries[-1].writes, message)
+        self._observer.inspect_entry(entry, application.machine.state)
 
     def inspect_message(self, node, peer, payload):
         message, world = messages.decode_site_message(payload), self.world
-        if not isinstance(message, messages.Reply):
-            return
-        body, answer = world.call_bodies[message.call_id], message.answer
-        world.counters["reply sent by a follower"] += node.application.reporter is None
-        for reply in split_answer(body, answer):
-            if reply.attempt not in world.attempt_datasets:
-                # A settlement also aborts the attempts that no leader had started.
-                require(not isinstance(reply, Committed), "P6: commit without a prepare")
-                continue
-            if isinstance(reply, Committed):
-                is_signed = reply.attempt in body.decisions
-                world.models[body.dataset].record_commit(self.name, reply.attempt, is_signed)
-            world.models[body.dataset].check_reply(self.name, reply)
-            is_yes = isinstance(reply, Vote) and reply.refusal is None
-            if is_yes and world.is_faulty and world.random.random() < world.profile.conflict_rate:
-                self._send_conflicting_calls(node, peer, body.dataset, reply.attempt)
-        # An empty one went to a coordinator follower, in a message that is checked too.
-        if isinstance(answer, messages.Committed) and answer.sealed:
-            world.models[body.dataset].check_sealed_reply(self.name, body, answer.sealed)
+        if isinstance(message, messages.RecoveryAnswer):
+            self._observer.inspect_recovery_answer(message)
+        elif isinstance(message, messages.Reply):
+            world.counters["reply sent by a follower"] += node.application.reporter is None
+            dataset = world.call_bodies[message.call_id].dataset
+            for number in self._observer.inspect_reply(message):
+                if world.is_faulty and world.random.random() < world.profile.conflict_rate:
+                    self._send_conflicting_calls(node, peer, dataset, number)
 
     def forge_message(self, node, peer, payload):
         world, rate = self.world, self.world.profile.forgery_rate
         if rate and self is world.groups[1] and world.random.random() < rate:
             message = messages.decode_site_message(payload)
             if isinstance(message, messages.RecoveryAnswer):
-                return messages.encode(forge_payers(world, message))
+                return messages.encode(forge_records(world, self.name, message))
             if isinstance(message, messages.Status) and message.log_position:
                 # Sent in addition, because a site that never reports the truth may stall a dataset.
                 forged = messages.encode(forge_status(world, message))
@@ -158,7 +135,8 @@ class SiteGroup(Group):
         world = self.world
         bodies = [messages.Commit(dataset, (attempt,)), messages.Abort(dataset, (attempt,))]
         world.random.shuffle(bodies)
-        world.models[dataset].record_conflict(self.name, attempt)
+        world.models[dataset].attempts[attempt].conflict_sites.add(self.name)
+        world.counters["conflicting calls"] += 1
         for body in bodies:
             world.call_bodies[call_id := world.random.randbytes(16)] = body
             payload = messages.encode(messages.Call(None, call_id, 1, messages.encode_body(body)))
@@ -182,21 +160,11 @@ class ObservedCoordinator(Coordinator):
         if not are_sites_suspended(self.machine.state):  # The transport rejects their certificates.
             super().receive(peer, payload)
 
-    def _propose(self, entry):
-        for release_id, *_ in entry.votes if isinstance(entry, commands.RecordVotes) else ():
-            request = self.machine.state.requests[release_id]
-            if read_mechanism(request.definitions[0]) and not request.is_decided:
-                sites = self.machine.archive.get_network(request.network_snapshot_id).record.sites
-                is_up = all(map(self.is_site_up, sites))
-                require(is_up, "P4: a pooled attempt was decided while a member was down")
-        super()._propose(entry)
-
 
 class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
-        self._observer = LogObserver(world, self.history)
-        self.latest_decisions = []  # Of the latest commit call.
+        self._observer = CoordinatorObserver(world, self.history)
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -227,27 +195,14 @@ class CoordinatorGroup(Group):
             node.call_later(world.random.random(), finish_assembly, job.call_id, part)
 
     def inspect_message(self, node, peer, payload):
-        message, world = messages.decode_coordinator_message(payload), self.world
-        if not isinstance(message, messages.Call):
-            return
-        body = messages.decode_body(message.body)
-        is_unique = world.call_bodies.setdefault(message.call_id, body) == body
-        require(is_unique, "P2: one call id names two calls")
-        if isinstance(body, messages.Commit):
-            self.latest_decisions = list(body.decisions.values())
-        for call in split_call(body):
-            if isinstance(call, Prepare):
-                world.attempt_datasets[call.attempt] = call.dataset
-            world.models[call.dataset].check_call(peer.group, call)
+        self._observer.inspect_message(peer.group, messages.decode_coordinator_message(payload))
 
     def save_models(self):
-        return {name: model.save_log_state() for name, model in self.world.models.items()}
+        return self._observer.save_models()
 
     def roll_back_models(self, saved_models):
-        self._observer.load_history()
         self.world.counters["coordinator rolled back"] += 1
-        for name, model in self.world.models.items():
-            model.roll_back_log_state(*saved_models[name])
+        self._observer.roll_back_models(*saved_models)
 
     def inspect_command(self, application, command):
         self._observer.inspect_entry(commands.decode_entry(command), application.machine.state)

@@ -3,12 +3,10 @@
 from stickystats.consensus.errors import DamagedState
 from stickystats.coordinator.recovery.suspension import are_sites_suspended
 from stickystats.coordinator.state.commands import (
-    AbandonReleases,
     ConfirmSites,
     ExtendSchema,
     ProposeRoster,
 )
-from stickystats.coordinator.state.registry.overview import list_holding_releases
 from stickystats.query.schema.model import encode_schema
 from tests.simulation.scheduler import require, wait_until
 
@@ -66,12 +64,6 @@ class Operator:
         if roster.site_names != self._members or has_lost_change:  # Equal sites withdraw it.
             self._proposed_site_names.add(tuple(self._members))
             return ProposeRoster(name, tuple(self._members))
-        if releases := list_holding_releases(machine, name):
-            self._world.counters["drop held"] += 1
-            has_offline_site = any(site.is_offline for site in self._world.sites.values())
-            if has_offline_site or self._world.profile.abandons_eagerly:
-                release_ids = tuple(bytes.fromhex(release.id) for release in releases)
-                return AbandonReleases(name, dataset.proposed_roster_id, release_ids)
         if dataset.proposed_roster_id and (cold_start := machine.state.cold_start):
             is_blocked = all(self._world.sites[it].is_offline for it in cold_start.unchecked_sites)
             return ConfirmSites(()) if is_blocked else None  # As the runbook says.
@@ -110,7 +102,7 @@ class Operator:
                 outcome = yield node.request(
                     lambda app, resolve, item=command: app.submit(item, resolve)
                 )
-                if outcome and outcome.refusal and not isinstance(command, AbandonReleases):
+                if outcome and outcome.refusal:
                     has_cause = coordinator.rollback_count or "rebooted" in outcome.refusal.detail
                     is_closed = outcome.refusal.code == "unavailable" and has_cause
                     require(is_closed, f"P8: {command} was refused: {outcome}")

@@ -75,7 +75,6 @@ class Profile:
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
     isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
-    abandons_eagerly: bool = False  # The operator abandons releases that could still finish.
     upgrades_replicas: bool = False
     has_events: bool = False
     cancellation_rate: float = 0
@@ -160,9 +159,7 @@ def draw_profile(random, preset="swarm"):
             roster_changes=choice([profile.roster_changes, tuple(roster_changes)]),
         )
     if preset == "swarm" or preset in DOUBLE_ROLLBACK_PRESETS:
-        profile = replace(
-            profile, forgery_rate=choice([0, 0, 0, 0.5]), abandons_eagerly=random.random() < 0.3
-        )
+        profile = replace(profile, forgery_rate=choice([0, 0, 0, 0.5]))
     return replace(profile, **PRESETS[preset])
 
 
@@ -267,7 +264,7 @@ PRESETS = {
         "isolates_site_at_reboot": True,
     },
     "rollback": _PROTOCOL | {"rollback_targets": ("site",)},
-    "doubts": _PROTOCOL
+    "restores_with_crashes": _PROTOCOL
     | {
         "rollback_targets": ("site",),
         "fault_names": ("crash_process",),
@@ -275,7 +272,7 @@ PRESETS = {
         "duration_ms": 3000,
         "forbids_smoker": True,
     },
-    "dropped_doubts": _PROTOCOL
+    "restores_with_drops": _PROTOCOL
     | {
         "rollback_targets": ("site",),
         "site_replica_counts": (1, 1),
@@ -346,7 +343,7 @@ PRESETS["outages_with_rollback"] = PRESETS["pooled_outages"] | {
     "rollback_targets": ("coordinator",)
 }
 PRESETS["outages_with_restore"] = PRESETS["pooled_outages"] | {"rollback_targets": ("site",)}
-PRESETS["lost_votes"] = PRESETS["doubts"] | {
+PRESETS["lost_votes"] = PRESETS["restores_with_crashes"] | {
     "steward_action_names": ("toggle_drift",),
     "steward_interval_ms": 200,
     "forbids_smoker": False,

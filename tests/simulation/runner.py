@@ -1,4 +1,4 @@
-"""Runs ranges of seeds, with or without a planted bug."""
+"""Runs ranges of seeds, with or without an injected bug."""
 
 import re
 import traceback
@@ -21,7 +21,7 @@ from tests.simulation.fixtures import (
     PACKED_QUERIES,
     WORKLOAD_QUERIES,
 )
-from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.injected_bugs import INJECTED_BUGS
 from tests.simulation.simulation import Simulation
 
 # With these, a simulated network of a few nearby sites takes the paths of a large, distant one.
@@ -56,7 +56,7 @@ class Failure(NamedTuple):
 def run_seeds(seeds, preset="swarm", bug_name=None):
     """Return the summed coverage counters of the seeds that passed, and the failures."""
     counters, failures = Counter(), []
-    with PLANTED_BUGS[bug_name].plant() if bug_name else nullcontext():
+    with INJECTED_BUGS[bug_name].inject() if bug_name else nullcontext():
         for seed in seeds:
             try:
                 delegation_limits = ({}, DELEGATE_SOME_CALLS, DELEGATE_ALL_CALLS)[seed % 3]
@@ -79,21 +79,21 @@ def run_seeds(seeds, preset="swarm", bug_name=None):
                     counters.update(Simulation(seed, preset).run())
             except Exception as error:
                 command = f"python -m tests.simulation --first {seed} --count 1 --preset {preset}"
-                command += f" --plant {bug_name}" if bug_name else ""
+                command += f" --inject {bug_name}" if bug_name else ""
                 message, trace = f"{type(error).__name__}: {error}", traceback.format_exc()
                 failures.append(Failure(seed, message, command, trace))
     return counters, failures
 
 
 def is_detection(failure, bug_name):
-    """Return whether `failure` is a violation of the promise that the planted bug breaks."""
-    return bool(re.match(f"Violation: {PLANTED_BUGS[bug_name].promise}", failure.message))
+    """Return whether `failure` is a violation of the promise that the injected bug breaks."""
+    return bool(re.match(f"Violation: {INJECTED_BUGS[bug_name].promise}", failure.message))
 
 
 def find_detection(bug_name, seeds):
-    """Return the first failure in `seeds` that detects the planted bug, or `None`."""
+    """Return the first failure in `seeds` that detects the injected bug, or `None`."""
     for seed in seeds:
-        _, failures = run_seeds([seed], PLANTED_BUGS[bug_name].preset, bug_name)
+        _, failures = run_seeds([seed], INJECTED_BUGS[bug_name].preset, bug_name)
         if failures and is_detection(failures[0], bug_name):
             return failures[0]
     return None

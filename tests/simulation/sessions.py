@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import Refused
 from tests.simulation.api import confirm_command, read_state
-from tests.simulation.fixtures import DATASET
 from tests.simulation.scheduler import require
 from tests.support.sign_on import SETTINGS, build_sign_in
 
@@ -52,7 +51,7 @@ class _SessionView:
     def __init__(self, world, machine, session_hash):
         self.settings = machine.state.sign_on
         # A change of any of these can end every session.
-        self.context = (self.settings, machine.state.fence_id, world.models[DATASET].rollback_count)
+        self.context = (self.settings, machine.state.fence_id, world.coordinator.rollback_count)
         try:
             self.analyst = machine.registry.analysts.check_token(session_hash, 0)
         except Refused:

@@ -15,12 +15,12 @@ from tests.simulation.groups import CoordinatorGroup, SiteGroup
 from tests.simulation.hosts import Network
 from tests.simulation.library import start_authors
 from tests.simulation.membership import Operator
-from tests.simulation.model import Model
+from tests.simulation.model.site import Setting, SiteModel
+from tests.simulation.model.state import Model
 from tests.simulation.profile import draw_profile
 from tests.simulation.replay import check_replay
 from tests.simulation.scheduler import Scheduler, require, wait_until
 from tests.simulation.sessions import start_users
-from tests.simulation.site_model import Setting, SiteModel
 from tests.support.policies import create_policy_command
 
 RECOVERY_TIMEOUT_MS = 30_000
@@ -51,12 +51,16 @@ class Simulation:
             members[SECOND_DATASET] = random.sample(
                 members[DATASET], random.randint(1, member_count)
             )
-        self.models = {
-            name: Model(self.scheduler, self.counters, profile.unit, quotas) for name in members
-        }
         self.cancellations = []  # Those that can have taken effect.
+        self.models = {
+            name: Model(
+                name, self.scheduler, self.counters, profile.unit, quotas, self.cancellations
+            )
+            for name in members
+        }
         self.call_bodies = {}  # By call id.
-        self.attempt_datasets = {}  # By attempt number.
+        self.query_bodies = {}  # By site and query id.
+        self.forged_commits = set()  # Pairs of a site and an attempt number.
         replica_counts = [*profile.site_replica_counts, *random.choices([1, 1, 3], k=spare_count)]
         self.sites = {
             name: self._create_site(name, replica_count, members)
@@ -86,9 +90,7 @@ class Simulation:
                 genesis += (create_policy_command(dataset, policy),)
                 if profile.max_dropped_sites:
                     genesis += (UpdatePolicy(dataset, max_dropped_sites=profile.max_dropped_sites),)
-            self.models[dataset].sites[name] = SiteModel(
-                self.scheduler, profile.unit, total, policy
-            )
+            self.models[dataset].sites[name] = SiteModel(total, policy)
             if profile.pooled_rate and name in members:
                 genesis += (UpdatePolicy(dataset, pooled_max_colluding=0),)
                 self.models[dataset].sites[name].pooled = Setting((0, set(members)))
@@ -214,13 +216,12 @@ class Simulation:
         yield from wait_until(self.is_quiescent)
 
     def _recover_dropped_sites(self):
-        """With every site connected, no reservation and no unsettled attempt may remain."""
+        """With every site connected, no reservation and no unpublished release may remain."""
         for group in self.sites.values():
             self.bring_online(group)
 
         def is_settled():
-            sites = self.get_coordinator_state().sites.values()
-            return not any(site.unsettled_attempts for site in sites) and not any(
+            return not self.get_coordinator_state().awaited_documents and not any(
                 dataset.list_reservation_holders() for dataset in self._datasets
             )
 
@@ -231,7 +232,7 @@ class Simulation:
 
         def is_repaired():
             state = self.get_coordinator_state()
-            is_pending = state.get_open_check() or state.awaited_sites
+            is_pending = state.get_open_check() or state.awaited_sites or state.awaited_documents
             return not is_pending and not any(map(state.needs_repair, state.sites))
 
         yield from wait_until(lambda: self.is_quiescent() and is_repaired())

@@ -1,8 +1,6 @@
 """Checks of standing approvals, and of what a site's return costs."""
 
 from collections import defaultdict
-from itertools import combinations
-from operator import attrgetter
 
 from stickystats.protocol.roster import get_roster_id
 from tests.simulation.scheduler import require
@@ -34,17 +32,13 @@ def check_pinned_rosters(world, machine, dataset, approved_rosters):
 
 
 def check_pooled_repeats(model):
-    """Rosters with equal members and snapshots publish one release of a pooled request.
-
-    A request after an abandonment draws again, and a repair can publish the abandoned one later.
-    """
+    """Rosters with equal members and snapshots decide one release of a pooled request."""
     attempts_by_request = defaultdict(list)
-    for attempt, *_ in model.releases.values():
+    for attempt in model.log.decisions.values():
         if attempt.mechanism:
             definitions = tuple(map(get_requested_definition, attempt.call.definitions))
             key = (attempt.roster.members, tuple(attempt.snapshots.values()), definitions)
             attempts_by_request[key].append(attempt)
     for attempts in attempts_by_request.values():
-        for earlier, later in combinations(sorted(attempts, key=attrgetter("started_ms")), 2):
-            has_cause = earlier.roster == later.roster or earlier.abandoned_ms <= later.started_ms
-            require(has_cause, "P4: a pooled request was charged again under an equal roster")
+        has_one_roster = len({attempt.roster for attempt in attempts}) == 1
+        require(has_one_roster, "P4: a pooled request was charged again under an equal roster")

@@ -15,14 +15,14 @@ from tests.simulation.fixtures import (
     create_publish_command,
     create_roster,
 )
-from tests.simulation.lost_time import (
+from tests.simulation.model.lost_time import (
     count_accounts,
     count_permitted_accounts,
     has_unaccounted_time,
 )
+from tests.simulation.model.site import Change
 from tests.simulation.restore import Restore
 from tests.simulation.scheduler import require
-from tests.simulation.site_model import Change
 from tests.simulation.standing_approvals import check_pinned_rosters, has_standing_approval
 from tests.support.policies import create_policy_command
 
@@ -35,6 +35,7 @@ class Steward:
         self._group = group
         self._dataset = dataset.name
         self._model = dataset.model.sites[group.name]
+        self._get_cost, self._unit = dataset.model.get_cost, dataset.model.unit
         self._approved_sites = set(dataset.members)
         self._approved_rosters = [create_roster(dataset.members, dataset=dataset.name)]
         self._snapshot_count = 0
@@ -77,9 +78,6 @@ class Steward:
 
         result = yield from self.call_leader(submit)
         self._world.counters[f"steward: {type(command).__name__}"] += result is True
-        if isinstance(command, commands.Resume) and result is True:
-            for model in self._world.models.values():
-                model.sites[self._group.name].restored_ms = self._scheduler.now_ms
         return result
 
     def submit_command(self, command, *settings):
@@ -150,12 +148,12 @@ class Steward:
 
     def change_budget(self):
         margin = self._random.choice([-1, 0, 0, 1, 2, 5]) * self._world.count_cost
-        yield from self.set_budget(max(self._model.get_cost(self._model.sent_draws) + margin, 0))
+        yield from self.set_budget(max(self._get_cost(self._model.charged_draws) + margin, 0))
 
     def set_budget(self, total):
         model = self._model
-        command = commands.SetBudget(self._dataset, model.unit, f"{total:f}")
-        spent, start_ms = model.get_cost(model.get_final_draws()), self._scheduler.now_ms
+        command = commands.SetBudget(self._dataset, self._unit, f"{total:f}")
+        spent, start_ms = self._get_cost(model.charged_draws), self._scheduler.now_ms
         is_accepted = yield from self.submit_command(command, (model.total, total))
         is_safe = not is_accepted or total >= spent or not model.is_complete(start_ms)
         require(is_safe, f"P4: {self._group.name} accepted total={total} with {spent} charged")
@@ -214,8 +212,6 @@ class Steward:
             if get_roster_id(roster) not in dataset.roster_versions:
                 if has_standing_approval(leader.application.machine, roster):
                     return None
-                if roster in offer.rosters[2:]:
-                    return [commands.PinTransitionalRoster(self._dataset, roster)]
                 return [commands.PinRoster(self._dataset, roster)]
         if offer and len(offer.schemas) > len(dataset.schemas):
             return [commands.ApproveSchemas(self._dataset, offer.schemas)]
@@ -227,7 +223,6 @@ class Steward:
             yield 2 * POLL_INTERVAL_MS
             if self._get_missing_position():
                 require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
-                self._model.is_rollback_detected = True
                 if self._dataset == DATASET:  # One restore covers every dataset.
                     yield from Restore(self._world, self).run()
                     self._world.start_repair(self.repair_coordinator(), self._group)
@@ -261,7 +256,7 @@ class Steward:
         has_cause = count_accounts(group, self._dataset) < count_permitted_accounts(group)
         require(has_cause, f"P7: {group.name} asks for an account without cause")
         model.accounted_ms = inf
-        command = commands.AccountForLostTime(self._dataset, model.unit, "0")
+        command = commands.AccountForLostTime(self._dataset, self._unit, "0")
         yield from self.apply_command(command)  # A pending restore refuses it.
         model.accounted_ms = self._scheduler.now_ms
 

@@ -6,16 +6,16 @@ from decimal import Decimal
 
 import pytest
 from msgspec.structs import replace
+from tests.simulation.quota_model import get_quota_bounds, list_possible_payers
+from tests.simulation.site_model import SiteModel
 
 from stickystats.protocol.messages import Policy
 from tests.simulation.attempt_calls import Committed
 from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import PROBE_QUERIES, create_roster
 from tests.simulation.model import AttemptModel, Model
-from tests.simulation.quota_model import get_quota_bounds, list_possible_payers
 from tests.simulation.runner import run_seeds
 from tests.simulation.scheduler import Scheduler
-from tests.simulation.site_model import SiteModel
 
 SITE, QUERY = "site-a", PROBE_QUERIES[0]
 

@@ -1,9 +1,9 @@
 """A site's rollback excuses only the refusals that it can have caused."""
 
 import pytest
+from tests.simulation.site_model import Change, SiteModel
 
 from tests.simulation.scheduler import Scheduler
-from tests.simulation.site_model import Change, SiteModel
 
 
 def add_changes(setting, *times_ms):

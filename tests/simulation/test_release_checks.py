@@ -5,12 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from tests.simulation.site_model import Change, SiteModel
 
 from tests.simulation.analysts import Analysts, Submission
 from tests.simulation.datasets import DatasetRun
 from tests.simulation.fixtures import DATASET, WARD_QUERIES, create_admit_command
 from tests.simulation.scheduler import Scheduler, Violation
-from tests.simulation.site_model import Change, SiteModel
 from tests.simulation.test_quota_model import SITE, create_model
 
 OTHER_SITE = "site-b"

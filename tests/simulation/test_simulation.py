@@ -22,14 +22,14 @@ from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
 from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
+from tests.simulation.injected_bugs import INJECTED_BUGS
 from tests.simulation.model import AttemptModel, Model
-from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
 from tests.simulation.scheduler import wait_until
 from tests.simulation.simulation import Simulation
 
-# The rarest planted bug shows in about one seed of 23, so a change of timing rarely hides it.
+# The rarest injected bug shows in about one seed of 23, so a change of timing rarely hides it.
 MAX_SEARCHED_SEEDS = 150
 EXPECTED_COVERAGE = {
     *(f"fault: {name}" for name in FAULT_NAMES),
@@ -173,15 +173,15 @@ def test_swarm_keeps_every_promise_with_packed_values(monkeypatch, expected):
 
 
 @pytest.mark.parametrize("preset", [name for name in PRESETS if name != "swarm"])
-def test_preset_passes_without_a_planted_bug(preset):
+def test_preset_passes_without_a_injected_bug(preset):
     assert run_passing_seeds(range(6), preset)["release published"]
 
 
-@pytest.mark.parametrize("bug_name", PLANTED_BUGS)
-def test_planted_bug_is_detected(bug_name):
+@pytest.mark.parametrize("bug_name", INJECTED_BUGS)
+def test_injected_bug_is_detected(bug_name):
     failure = find_detection(bug_name, range(MAX_SEARCHED_SEEDS))
     assert failure is not None
-    run_passing_seeds([failure.seed], PLANTED_BUGS[bug_name].preset)
+    run_passing_seeds([failure.seed], INJECTED_BUGS[bug_name].preset)
 
 
 def get_message_digests():

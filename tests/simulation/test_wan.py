@@ -5,6 +5,7 @@ from dataclasses import replace
 from random import Random
 
 import pytest
+from tests.simulation.site_model import Change
 
 from stickystats.coordinator.commit import driver, replica_replies
 from stickystats.coordinator.commit.assembly import assignment as assembly
@@ -20,7 +21,6 @@ from tests.simulation import wan
 from tests.simulation.direct import COORDINATOR_PEER, DirectGroup
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES
 from tests.simulation.groups import CoordinatorGroup, SiteGroup
-from tests.simulation.site_model import Change
 from tests.simulation.wan import ROUND_TRIP_MS, WanSimulation
 
 HEALTHY_WAIT_MS = 2 * ROUND_TRIP_MS + 25  # Four replicated writes, and the assembly.

@@ -52,15 +52,15 @@ def has_justified_lost_time(group):
     return decode_state(group.history.entries[-1].state, SiteState).has_lost_time
 
 
-def may_lost_time_refuse(group, dataset, refusal, submission):
+def may_lost_time_refuse(group, model, refusal, submission):
     """Such a site also disallows pooled output, until its steward sets that policy again.
 
     The coordinator's copy of that policy outlives a later rollback of the site.
     """
     if not (group.had_lost_time or count_permitted_accounts(group)):
         return False
-    is_unaccounted = has_unaccounted_time(group, dataset)
-    site, start_ms = group.world.models[dataset].sites[group.name], submission.started_ms
+    is_unaccounted = has_unaccounted_time(group, model.name)
+    site, start_ms = model.sites[group.name], submission.started_ms
     if UNACCOUNTED_TIME_REFUSAL.detail in refusal.detail:
         return is_unaccounted or start_ms < site.accounted_ms
     is_pooled_refusal = bool(submission.queries[0].statistic.pooled) and "pooled" in refusal.detail

@@ -1,11 +1,8 @@
-"""The model of one site in one dataset: its steward's settings, its draws and its rollbacks."""
+"""One site in one dataset: its steward's settings, its draws and its rollbacks."""
 
 from collections import defaultdict
 from dataclasses import dataclass
-from decimal import Decimal
 from math import inf
-
-from tests.simulation.fixtures import QUERIES
 
 
 @dataclass
@@ -54,11 +51,7 @@ class Setting:
 
 
 class SiteModel:
-    """A draw is a (snapshot id, definition) pair."""
-
-    def __init__(self, scheduler, unit, total, policy):
-        self._scheduler = scheduler
-        self.unit = unit
+    def __init__(self, total, policy):
         self.total = Setting(total)
         self.policy = Setting(policy)
         self.pooled = Setting(None)  # How many sites may collude, and of which sites.
@@ -68,52 +61,24 @@ class SiteModel:
         self.drift_report_ms = -inf  # When the site last logged a host's report of drift.
         self.is_retired = defaultdict(lambda: Setting(False))
         self.yes_vote_intervals_ms = []  # From the start of an attempt to the site's first yes.
-        self.voted_draws = set()  # Of the attempts that were sent to the site.
-        self.sent_draws = set()  # Their sealed values left the site.
-        self.first_sent_ms = {}  # By such a draw.
-        self.recorded_draws = set()  # The coordinator's log charged them.
-        self.decided_attempts = defaultdict(list)  # By draw, in order, until it is recorded.
-        self.first_commits = {}  # By draw: the attempt that the site committed first.
-        self.charging_attempts = {}  # By draw: the attempt whose publication recorded it.
-        self.published_payers = {}  # By draw that a `Publish` charged: who can have paid.
-        self.unrecoverable_draws = set()  # The site and the coordinator both lost their charge.
-        self.has_double_rollback = False  # The coordinator was rolled back too.
-        # Charged after a rollback and a drop, because no site could show that they stay sealed.
-        self.undecidable_draws = set()
-        self.opened_draws = set()  # Of settled attempts that every site had committed.
-        # From a rollback until its restore, any earlier setting may return.
+        self.requested_draws = set()  # Of the attempts that were sent to the site.
+        self.charged_draws = set()  # In the site's current log.
+        self.charge_times_ms = {}  # By draw: when any log of the site last charged it.
+        self.opened_draws = set()  # Every site of their release has sent its sealed reply.
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
+        self.last_void_vote_ms = -inf  # A restore has voided the votes up to this time.
+        self.has_double_rollback = False  # The coordinator was rolled back too.
         self.accounted_ms = -inf  # When the steward last accounted for lost time.
         self.reported_ms = -inf  # When a rolled-back coordinator had its current view again.
-        self.is_rollback_detected = False  # Never, if the coordinator has no later position.
 
-    def record_rollback(self, backup_ms):
-        self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), self._scheduler.now_ms
+    def record_rollback(self, backup_ms, now_ms):
+        self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), now_ms
         self.is_rolled_back, self.restored_ms = True, inf
-        for setting in self._list_settings():
+        for setting in self.list_settings():
             setting.record_rollback()
 
-    def record_double_rollback(self, backup_ms, rollback_ms):
-        """Mark what the coordinator, with these times, has lost of what the site lacks."""
-        self.has_double_rollback = True
-        lost_draws = {
-            draw
-            for draw, time_ms in self.first_sent_ms.items()
-            if self.backup_ms <= time_ms <= self.rollback_ms
-        }
-        if self.restored_ms < rollback_ms:
-            return
-        self.unrecoverable_draws |= lost_draws - self.recorded_draws
-        for change in (item for setting in self._list_settings() for item in setting.changes):
-            if (
-                change.submitted_ms <= min(self.rollback_ms, rollback_ms)
-                and change.applied_ms >= self.backup_ms
-                and change.acknowledged_ms >= backup_ms
-            ):
-                change.applied_ms, change.acknowledged_ms, change.may_be_lost = inf, inf, True
-
-    def _list_settings(self):
+    def list_settings(self):
         return [self.total, self.policy, self.pooled, self.snapshot, *self.is_retired.values()]
 
     def is_complete(self, start_ms):
@@ -148,10 +113,3 @@ class SiteModel:
         return is_publication_lost and not self.snapshot.is_changed_between(
             self.rollback_ms, start_ms
         )
-
-    def get_final_draws(self):
-        """Return the draws that stay charged. A restore can refund one that stayed sealed."""
-        return self.sent_draws & self.recorded_draws if self.is_rolled_back else self.sent_draws
-
-    def get_cost(self, draws):
-        return sum((QUERIES[definition].get_cost(self.unit) for _, definition in draws), Decimal())

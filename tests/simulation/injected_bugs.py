@@ -45,14 +45,14 @@ from tests.simulation import groups
 from tests.simulation.fixtures import WARD_SCHEMAS
 
 
-class PlantedBug(NamedTuple):
+class InjectedBug(NamedTuple):
     preset: str
     promise: str  # A pattern for the start of the violation's message.
     owner: object
     attribute: str
     replacement: object
 
-    def plant(self):
+    def inject(self):
         return patch.object(self.owner, self.attribute, self.replacement)
 
 
@@ -152,37 +152,37 @@ async def ignore_stewards_thresholds(self, network_id, parse_body):
     return await parse_body(replace(current, max_colluding=0))
 
 
-PLANTED_BUGS = {
+INJECTED_BUGS = {
     # The safety rules of the commit protocol.
-    "budget_freed_before_abort": PlantedBug(
+    "budget_freed_before_abort": InjectedBug(
         "competition", "P[47]", Driver, "_advance_batch", refuse_before_abort_acknowledgements
     ),
-    "second_refusal_of_batch_ignored": PlantedBug(
+    "second_refusal_of_batch_ignored": InjectedBug(
         "drift", "P6", Driver, "_record_votes", record_first_refusal_only
     ),
-    "postponed_vote_counted": PlantedBug(
+    "postponed_vote_counted": InjectedBug(
         "competition", "P6", Driver, "_record_votes", count_postponed_vote_as_yes
     ),
-    "blocked_request_refused": PlantedBug(
+    "blocked_request_refused": InjectedBug(
         "competition", "P4", Admission, "_try_reserve_request", refuse_blocked_request
     ),
-    "abort_after_commit": PlantedBug(
+    "abort_after_commit": InjectedBug(
         "conflicts",
         "P4",
         site_ledger,
         "ATTEMPT_TRANSITIONS",
         site_ledger.ATTEMPT_TRANSITIONS | {"committed": {"abort": "aborted"}},
     ),
-    "attempt_not_superseded": PlantedBug(
+    "attempt_not_superseded": InjectedBug(
         "rosters", "P7", Admission, "supersede", lambda self, dataset_name: None
     ),
-    "vote_not_inherited": PlantedBug(
+    "vote_not_inherited": InjectedBug(
         "rosters", "P[248]", Ledger, "inherits_vote", lambda self, dataset, entry: False
     ),
-    "total_below_reservations": PlantedBug(
+    "total_below_reservations": InjectedBug(
         "budgets", "P4", Administration, "_check_total", check_total_against_charges_only
     ),
-    "quota_reserved_once": PlantedBug(
+    "quota_reserved_once": InjectedBug(
         "quotas",
         "P4",
         coordinator_ledger.Ledger,
@@ -190,164 +190,172 @@ PLANTED_BUGS = {
         reserve_quota_in_first_holder_only,
     ),
     # The rules of roster changes and rollbacks.
-    "successor_gains_site": PlantedBug(
+    "successor_gains_site": InjectedBug(
         "replacements", "P4", Registry, "create_transitional_rosters", lambda *arguments: {}
     ),
-    "dropped_site_not_settled": PlantedBug(
+    "dropped_site_not_settled": InjectedBug(
         "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments, **options: None
     ),
-    "lost_attempt_stays_reserved": PlantedBug(
+    "undecided_attempt_charged": InjectedBug(
+        "dropped_doubts", "P4", CoordinatorState, "may_have_sent_commit", lambda *arguments: True
+    ),
+    "attempt_in_doubt_charged": InjectedBug(
+        "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
+    ),
+    "lost_attempt_stays_reserved": InjectedBug(
         "coordinator_twice_pooled_drops",
         "P4: .*budget_exceeded",
         Doubts,
         "start_epoch",
         lambda *arguments: None,
     ),
-    "attempt_numbers_not_skipped": PlantedBug(
+    "attempt_numbers_not_skipped": InjectedBug(
         "incarnations", "P[47]", numbering, "get_max_reported_attempt", lambda time_ms: 0
     ),
-    "repair_charges_no_quota": PlantedBug(
+    "repair_charges_no_quota": InjectedBug(
         "coordinator_rollback", "P4: .* was charged", releases, "create_copies", copy_charges_of("")
     ),
-    "repair_charges_another_analyst": PlantedBug(
+    "repair_charges_another_analyst": InjectedBug(
         "coordinator_rollback",
         "P4: .* was charged",
         releases,
         "create_copies",
         copy_charges_of("ana"),
     ),
-    "documents_not_recovered": PlantedBug(
+    "documents_not_recovered": InjectedBug(
         "coordinator_rollback",
         "P2: the lost",
         releases.ReleaseCopier,
         "_check_document",
         lambda *arguments: b"",
     ),
-    "later_decision_pays": PlantedBug(
+    "later_decision_pays": InjectedBug(
         "protocol", "P4: .* was charged", Payers, "list_earlier_payers", lambda self, request: ()
     ),
-    "attempt_started_in_cold_start": PlantedBug(
+    "attempt_started_in_cold_start": InjectedBug(
         "reboots",
         "P4: an attempt started",
         cold_start,
         "record_cold_start",
         lambda *arguments: None,
     ),
-    "dataset_opened_before_epoch": PlantedBug(
+    "dataset_opened_before_epoch": InjectedBug(
         "coordinator_overrides",
         "P4: the withdrawn",
         CoordinatorState,
         "is_site_recovered",
         lambda *arguments: True,
     ),
-    "lost_position_ignored": PlantedBug(
+    "lost_position_ignored": InjectedBug(
         "coordinator_rollback", "P[248]", LogPositions, "reveals_rollback", lambda *arguments: False
     ),
-    "fence_ignored": PlantedBug(
+    "fence_ignored": InjectedBug(
         "coordinator_overrides", "P8: .* obeyed", SiteState, "is_fenced", lambda *arguments: False
     ),
-    "forged_position_accepted": PlantedBug(
+    "forged_position_accepted": InjectedBug(
         "forgeries", "P7: epoch", Signer, "is_position_authentic", lambda *arguments: True
     ),
-    "forged_decision_accepted": PlantedBug(
+    "forged_decision_accepted": InjectedBug(
         "forgeries",
         "P6: .* counts as decided",
         Signer,
         "is_decision_authentic",
         lambda *arguments: True,
     ),
-    "epoch_aborts_decided_attempt": PlantedBug(
+    "epoch_aborts_decided_attempt": InjectedBug(
         "coordinator_overrides",
         "P2: an epoch aborted",
         epoch,
         "continue_epoch_sweeps",
         withdraw_decided_requests,
     ),
-    "drop_not_held": PlantedBug(
+    "drop_not_held": InjectedBug(
         "pooled_drops",
         "P2: a drop refused",
         supersession.Supersession,
         "list_holding_requests",
         lambda *arguments: [],
     ),
-    "request_refused_after_rollback": PlantedBug(
+    "request_refused_after_rollback": InjectedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback
     ),
     # The API's parser.
-    "restrictions_omitted": PlantedBug(
+    "restrictions_omitted": InjectedBug(
         "schemas", "P[34]", admission, "assign_restrictions", lambda *arguments: ()
     ),
-    "new_column_rejected": PlantedBug(
+    "new_column_rejected": InjectedBug(
         "datasets", "P4", BodyParser, "_canonicalize_body", parse_under_first_schema
     ),
-    "threshold_not_parsed": PlantedBug(
+    "threshold_not_parsed": InjectedBug(
         "pooled_policies", "P7", BodyParser, "_select_mechanism", ignore_stewards_thresholds
     ),
     # The safety rules of replication.
-    "recovering_replica_counted": PlantedBug(
+    "recovering_replica_counted": InjectedBug(
         "stale_leader", "P2", Quorum, "get_index", consensus_bugs.count_every_replica
     ),
-    "match_indexes_merged": PlantedBug(
+    "match_indexes_merged": InjectedBug(
         "stale_leader", "P2", Leader, "record_match", consensus_bugs.merge_match_indexes
     ),
-    "vote_nonce_not_stored": PlantedBug(
+    "vote_nonce_not_stored": InjectedBug(
         "elections", "P2", Election, "can_vote_for", consensus_bugs.ignore_vote_nonce
     ),
-    "vote_nonce_not_echoed": PlantedBug(
+    "vote_nonce_not_echoed": InjectedBug(
         "elections", "P2", Election, "receive_vote_grant", consensus_bugs.ignore_echoed_nonce
     ),
-    "vote_counted_before_witness": PlantedBug(
+    "vote_counted_before_witness": InjectedBug(
         "syncs", "P2", Raft, "is_vote_durable", lambda self: True
     ),
-    "append_counted_before_witness": PlantedBug(
+    "append_counted_before_witness": InjectedBug(
         "syncs", "P2", Follower, "send_acknowledgement", consensus_bugs.acknowledge_before_sync
     ),
-    "own_append_counted_before_witness": PlantedBug(
+    "own_append_counted_before_witness": InjectedBug(
         "syncs", "P2", Leader, "advance_commit", consensus_bugs.commit_before_sync
     ),
-    "witness_not_updated": PlantedBug(
+    "witness_not_updated": InjectedBug(
         "disks", "P2", Replica, "write_witness", consensus_bugs.write_witness_at_boot_only
     ),
     # The rules of pooled output.
-    "pooled_draw_unmasked": PlantedBug(
+    "pooled_draw_unmasked": InjectedBug(
         "pooled_policies",
         "P3",
         DrawJob,
         "mask_draw",
         lambda self, draw_id, item, values: values * item.words_per_value,
     ),
-    "pooled_policy_not_checked": PlantedBug(
+    "pooled_policy_not_checked": InjectedBug(
         "pooled_policies", "P8", site_ledger, "check_pooled_output", lambda *arguments: None
     ),
     # Other mistakes.
-    "old_disk_trusted": PlantedBug(
+    "old_disk_trusted": InjectedBug(
         "stale_leader", "P2", Recovery, "is_disk_current", lambda self, witness: bool(witness)
     ),
-    "trusted_before_nonce": PlantedBug(
+    "trusted_before_nonce": InjectedBug(
         "stale_leader", "P2", Replica, "has_caught_up", consensus_bugs.trust_once_matched
     ),
-    "seal_key_without_shares": PlantedBug("protocol", "P1", seal, "_create_cipher", ignore_shares),
-    "shares_reused_across_releases": PlantedBug("protocol", "P1", seal, "blake2s", ignore_batch_id),
-    "reply_width_depends_on_values": PlantedBug(
+    "seal_key_without_shares": InjectedBug("protocol", "P1", seal, "_create_cipher", ignore_shares),
+    "shares_reused_across_releases": InjectedBug(
+        "protocol", "P1", seal, "blake2s", ignore_batch_id
+    ),
+    "reply_width_depends_on_values": InjectedBug(
         "protocol", "P3", seal.Sealer, "_sign_values", select_width_by_values
     ),
-    "noise_keyed_by_attempt": PlantedBug(
+    "noise_keyed_by_attempt": InjectedBug(
         "protocol", "P3", groups, "compute_noisy_values", sample_noise_per_attempt
     ),
-    "refund_skipped": PlantedBug(
+    "refund_skipped": InjectedBug(
         "competition", "P[47]", Ledger, "refund_draws", lambda self, dataset, draws: 0
     ),
-    "admission_applied_twice": PlantedBug(
+    "admission_applied_twice": InjectedBug(
         "duplicates", "P4", CoordinatorMachine, "_apply_submission", apply_submission_again
     ),
-    "drift_ignored": PlantedBug("drift", "P5", DriftConfirmation, "_find_drift", skip_drift_check),
-    "source_host_not_asked": PlantedBug(
+    "drift_ignored": InjectedBug("drift", "P5", DriftConfirmation, "_find_drift", skip_drift_check),
+    "source_host_not_asked": InjectedBug(
         "hidden_drift", "P5", DriftConfirmation, "_find_drift", check_only_own_host
     ),
-    "store_assumed_present": PlantedBug(
+    "store_assumed_present": InjectedBug(
         "stores", "P2", StoreCopies, "list_intact_keys", StoreCopies._list_bound_keys
     ),
-    "rollback_ignored": PlantedBug(
+    "rollback_ignored": InjectedBug(
         "rollback", "P[48]", AuditTrail, "is_missing", lambda self, position: False
     ),
 }
