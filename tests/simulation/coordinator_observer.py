@@ -102,7 +102,7 @@ class CoordinatorObserver:
         self._inspect_new_attempts(state)
         self._cancellation_recovery.check_outcomes(state, self._archive)
         self._save_state(state)
-        for name, model in self._models.items():
+        for model in self._models.values():
             if not model.log.copies:
                 charges.check_coordinator_ledger(model, state)
             if model.on_entry:

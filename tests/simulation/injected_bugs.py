@@ -14,31 +14,35 @@ from stickystats.consensus.raft import Raft
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
+from stickystats.coordinator.commit import history
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery import cold_start, epoch
+from stickystats.coordinator.recovery import decisions as lost_decisions
+from stickystats.coordinator.recovery import machine as recovery_machine
+from stickystats.coordinator.recovery.documents import DocumentCollector
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import releases
 from stickystats.coordinator.state import numbering
 from stickystats.coordinator.state.accounting import ledger as coordinator_ledger
-from stickystats.coordinator.state.accounting.payers import Payers
 from stickystats.coordinator.state.admission import requests as admission
+from stickystats.coordinator.state.admission.decisions import Decisions
+from stickystats.coordinator.state.admission.drops import Drops
 from stickystats.coordinator.state.admission.requests import Admission
-from stickystats.coordinator.state.drops import supersession
+from stickystats.coordinator.state.admission.unpublished import UnpublishedReleases
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.coordinator.state.model import CoordinatorState, Refused
-from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol import seal
-from stickystats.protocol.messages import Decision
+from stickystats.protocol.messages import AttemptOutcome, DecisionRecord, Refusal
 from stickystats.query.schema.model import decode_schema, encode_schema
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.sources.drift import DriftConfirmation
 from stickystats.site.commit.sources.store_copies import StoreCopies
 from stickystats.site.state import ledger as site_ledger
 from stickystats.site.state.audit import AuditTrail
+from stickystats.site.state.commands import AbortAttempt
 from stickystats.site.state.ledger import Ledger
-from stickystats.site.state.model import SiteState
-from stickystats.site.state.recovery.doubts import Doubts
+from stickystats.site.state.model import Dataset, SiteState
 from stickystats.site.state.steward.administration import Administration
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
@@ -54,6 +58,18 @@ class InjectedBug(NamedTuple):
 
     def inject(self):
         return patch.object(self.owner, self.attribute, self.replacement)
+
+
+def ignore_call(*arguments):
+    return None
+
+
+def ignore_own_signature(self, dataset, entry, *arguments, decide_vote=Ledger._decide_vote):
+    return decide_vote(self, dataset, replace(entry, is_vote_lost=False), *arguments)
+
+
+def abandon_document(self, release_id, document):
+    self.abandon_document(release_id, Refusal("unavailable", "the document is lost"))
 
 
 def refuse_before_abort_acknowledgements(self, attempts, event, advance=Driver._advance_batch):
@@ -78,7 +94,7 @@ def check_total_against_charges_only(self, dataset, total):
 def reserve_quota_in_first_holder_only(
     self, request, demand, reserve=coordinator_ledger.Ledger.reserve
 ):
-    reserve(self, request, demand._replace(quota=demand.unreserved))
+    reserve(self, request, demand._replace(uncharged=demand.unreserved))
 
 
 def apply_submission_again(self, entry, apply_submission=CoordinatorMachine._apply_submission):
@@ -121,17 +137,76 @@ def count_postponed_vote_as_yes(self, call_id, site, votes, record=Driver._recor
 
 def copy_charges_of(analyst, create_copies=releases.create_copies):
     def create_wrong_copies(*arguments):
-        return (replace(item, decision=Decision(analyst)) for item in create_copies(*arguments))
+        copies = create_copies(*arguments)
+        return (replace(item, decision=replace(item.decision, payer=analyst)) for item in copies)
 
     return create_wrong_copies
 
 
-def withdraw_decided_requests(machine, only_new, continue_sweeps=epoch.continue_epoch_sweeps):
+def withdraw_decided_requests(machine, continue_sweeps=epoch.continue_epoch_sweeps):
     names = epoch.list_opening_datasets(machine)
     for request in list(machine.state.requests.values()):
         if request.dataset in names and request.is_decided:
+            request.decision = None
             machine.admission.aborts.withdraw_request(request, epoch.EPOCH_REFUSAL)
-    continue_sweeps(machine, only_new=only_new)
+    continue_sweeps(machine)
+
+
+def withdraw_decided_request_at_drop(self, request, end_request=Drops.end_request):
+    if self.list_dropped_sites(request):
+        request.decision = None
+    return end_request(self, request)
+
+
+def offer_current_snapshots(
+    self, request, sites=(), _=None, close=UnpublishedReleases.close_request
+):
+    close(self, request, sites, self._state.datasets[request.dataset].network_snapshot_id)
+
+
+def charge_last_requester(self, request, decide=Decisions.decide_request):
+    decide(self, request)
+    request.decision = replace(request.decision, payer=request.requesters[-1].analyst)
+
+
+def answer_with_commit(self, attempt, release_id, find=Decisions.find_decision):
+    return find(self, attempt, release_id) or DecisionRecord(0, 0, attempt, release_id, b"", (), "")
+
+
+def answer_behind_closed_gate(self, question, find=Decisions.find_outcome):
+    if question.dataset in self._state.datasets and self._gate.awaits_sites(question.dataset):
+        decision = self.find_decision(question.attempt, question.release_id)
+        return AttemptOutcome(question.dataset, question.attempt, decision)
+    return find(self, question)
+
+
+def list_undecided_as_charged(machine, site, start):
+    requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
+    for number in sorted(number for number in requests if number >= start):
+        request = requests[number]
+        origin = request.create_origin(site)
+        yield number + 1, history._select_statistics(machine.archive, site, request, origin)
+
+
+def abort_below_floor(self, dataset, entry, prepare=Ledger.prepare):
+    prepare(self, dataset, entry)
+    for number in dataset.list_unfinished_attempts(entry.floor):
+        self.abort(dataset, AbortAttempt(entry.time_ms, entry.dataset, number))
+
+
+def charge_late_record_everywhere(
+    machine, copied, request, charge=lost_decisions._charge_reporters
+):
+    is_known = machine.archive.find_network(copied.network_snapshot_id)
+    (lost_decisions._charge_all_sites if is_known else charge)(machine, copied, request)
+
+
+def copy_in_reverse_order(machine, command, copy=lost_decisions.copy_decisions):
+    def reverse_number(item):
+        number = item.decision.decision_number
+        return replace(item, decision=replace(item.decision, decision_number=10**6 - number))
+
+    copy(machine, replace(command, decisions=tuple(map(reverse_number, command.decisions))))
 
 
 def refuse_after_rollback(self, command, admit=Admission.admit):
@@ -173,12 +248,6 @@ INJECTED_BUGS = {
         "ATTEMPT_TRANSITIONS",
         site_ledger.ATTEMPT_TRANSITIONS | {"committed": {"abort": "aborted"}},
     ),
-    "attempt_not_superseded": InjectedBug(
-        "rosters", "P7", Admission, "supersede", lambda self, dataset_name: None
-    ),
-    "vote_not_inherited": InjectedBug(
-        "rosters", "P[248]", Ledger, "inherits_vote", lambda self, dataset, entry: False
-    ),
     "total_below_reservations": InjectedBug(
         "budgets", "P4", Administration, "_check_total", check_total_against_charges_only
     ),
@@ -189,59 +258,111 @@ INJECTED_BUGS = {
         "reserve",
         reserve_quota_in_first_holder_only,
     ),
-    # The rules of roster changes and rollbacks.
-    "successor_gains_site": InjectedBug(
-        "replacements", "P4", Registry, "create_transitional_rosters", lambda *arguments: {}
+    # A decision is final.
+    "decision_charges_no_quota": InjectedBug(
+        "protocol", "P4: .* was charged", coordinator_ledger.Ledger, "_charge_quota", ignore_call
     ),
-    "dropped_site_not_settled": InjectedBug(
-        "drops", "P[48]", supersession, "add_unsettled_attempt", lambda *arguments, **options: None
+    "record_names_another_payer": InjectedBug(
+        "protocol", "P4: the record", Decisions, "decide_request", charge_last_requester
     ),
-    "undecided_attempt_charged": InjectedBug(
-        "dropped_doubts", "P4", CoordinatorState, "may_have_sent_commit", lambda *arguments: True
+    "drop_ends_no_request": InjectedBug("drops", "P7", Drops, "start_sweep", ignore_call),
+    "drop_withdraws_decided_request": InjectedBug(
+        "pooled_drops", "P2: the decided", Drops, "end_request", withdraw_decided_request_at_drop
     ),
-    "attempt_in_doubt_charged": InjectedBug(
-        "unrecorded_doubts", "P4", Attempt, "could_be_opened", lambda self, site_count: True
+    "offered_request_has_new_snapshots": InjectedBug(
+        "rotations_with_drops",
+        "P4: the request that",
+        UnpublishedReleases,
+        "close_request",
+        offer_current_snapshots,
     ),
+    "unpublished_document_not_collected": InjectedBug(
+        "drops", "P7: _recover_dropped_sites", DocumentCollector, "_start_run", ignore_call
+    ),
+    "question_not_answered": InjectedBug("drops", "P[27]", Decisions, "find_outcome", ignore_call),
+    "decided_attempt_aborted_by_question": InjectedBug(
+        "drops", "P2: abort of the decided", Decisions, "find_decision", ignore_call
+    ),
+    "undecided_attempt_committed_by_question": InjectedBug(
+        "drops", "P6", Decisions, "find_decision", answer_with_commit
+    ),
+    "floor_refunds": InjectedBug("drops", "P[248]", Ledger, "prepare", abort_below_floor),
+    # A site's restore.
+    "lost_vote_not_recognized": InjectedBug(
+        "lost_votes", "P[27]", Ledger, "_decide_vote", ignore_own_signature
+    ),
+    "restore_omits_open_decisions": InjectedBug(
+        "restores_with_crashes",
+        "P4: the restore",
+        history,
+        "_iterate_open_decisions",
+        lambda *arguments: (),
+    ),
+    "restore_charges_undecided_attempt": InjectedBug(
+        "restores_with_crashes",
+        "P4: .* of no decided attempt",
+        history,
+        "_iterate_open_decisions",
+        list_undecided_as_charged,
+    ),
+    "votes_not_voided": InjectedBug(
+        "restores_with_crashes", "P4: .* has voided", Decisions, "void_votes", ignore_call
+    ),
+    # A coordinator's rollback.
     "lost_attempt_stays_reserved": InjectedBug(
-        "coordinator_twice_pooled_drops",
-        "P4: .*budget_exceeded",
-        Doubts,
-        "start_epoch",
-        lambda *arguments: None,
+        "coordinator_rollback", "P[47]", Dataset, "list_unresolved_attempts", lambda *arguments: []
+    ),
+    "question_answered_behind_closed_gate": InjectedBug(
+        "coordinator_rollback", "P[248]", Decisions, "find_outcome", answer_behind_closed_gate
+    ),
+    "late_record_charges_every_site": InjectedBug(
+        "coordinator_and_site_drops",
+        "P4: the coordinator charged",
+        lost_decisions,
+        "_charge_reporters",
+        charge_late_record_everywhere,
     ),
     "attempt_numbers_not_skipped": InjectedBug(
         "incarnations", "P[47]", numbering, "get_max_reported_attempt", lambda time_ms: 0
     ),
     "repair_charges_no_quota": InjectedBug(
-        "coordinator_rollback", "P4: .* was charged", releases, "create_copies", copy_charges_of("")
+        "coordinator_rollback",
+        "P4: .* charges no quota",
+        releases,
+        "create_copies",
+        copy_charges_of(""),
     ),
     "repair_charges_another_analyst": InjectedBug(
         "coordinator_rollback",
-        "P4: .* was charged",
+        "P4: no log decided",
         releases,
         "create_copies",
         copy_charges_of("ana"),
     ),
     "documents_not_recovered": InjectedBug(
         "coordinator_rollback",
-        "P2: the lost",
-        releases.ReleaseCopier,
-        "_check_document",
-        lambda *arguments: b"",
+        "P2: .* has no document",
+        UnpublishedReleases,
+        "save_document",
+        abandon_document,
     ),
     "later_decision_pays": InjectedBug(
-        "protocol", "P4: .* was charged", Payers, "list_earlier_payers", lambda self, request: ()
+        "coordinator_rollback",
+        "P4: .* was charged",
+        recovery_machine,
+        "copy_decisions",
+        copy_in_reverse_order,
     ),
     "attempt_started_in_cold_start": InjectedBug(
         "reboots",
-        "P4: an attempt started",
+        "P4: an attempt ran",
         cold_start,
         "record_cold_start",
-        lambda *arguments: None,
+        ignore_call,
     ),
     "dataset_opened_before_epoch": InjectedBug(
         "coordinator_overrides",
-        "P4: the withdrawn",
+        "P[248]",
         CoordinatorState,
         "is_site_recovered",
         lambda *arguments: True,
@@ -257,24 +378,17 @@ INJECTED_BUGS = {
     ),
     "forged_decision_accepted": InjectedBug(
         "forgeries",
-        "P6: .* counts as decided",
+        "P4: no log decided",
         Signer,
         "is_decision_authentic",
         lambda *arguments: True,
     ),
     "epoch_aborts_decided_attempt": InjectedBug(
         "coordinator_overrides",
-        "P2: an epoch aborted",
+        "P2: the decided",
         epoch,
         "continue_epoch_sweeps",
         withdraw_decided_requests,
-    ),
-    "drop_not_held": InjectedBug(
-        "pooled_drops",
-        "P2: a drop refused",
-        supersession.Supersession,
-        "list_holding_requests",
-        lambda *arguments: [],
     ),
     "request_refused_after_rollback": InjectedBug(
         "coordinator_restores", "P4: .* without cause", Admission, "admit", refuse_after_rollback
@@ -323,7 +437,7 @@ INJECTED_BUGS = {
         lambda self, draw_id, item, values: values * item.words_per_value,
     ),
     "pooled_policy_not_checked": InjectedBug(
-        "pooled_policies", "P8", site_ledger, "check_pooled_output", lambda *arguments: None
+        "pooled_policies", "P8", site_ledger, "check_pooled_output", ignore_call
     ),
     # Other mistakes.
     "old_disk_trusted": InjectedBug(

@@ -356,6 +356,10 @@ PRESETS["reboots_with_drops_and_rollback"] = PRESETS["reboots_with_drops"] | {
     "rollback_targets": ("coordinator",),
     "duration_ms": 3000,
 }
+PRESETS["rotations_with_drops"] = PRESETS["drops"] | {
+    "steward_action_names": ("rotate_snapshot",),
+    "steward_interval_ms": 200,
+}
 PRESETS["keys"] = _PROTOCOL | {
     "key_rate": 0.9,
     "key_count": 6,

@@ -95,7 +95,7 @@ def record_copy(model, copy, is_closed, may_be_forged):
 def apply_copies(model):
     """The gate opens. Each record that was reported until then is applied, in its first order."""
     copies, model.log.copies = model.log.copies, []
-    for copy in sorted(copies, key=lambda item: item.decision.sort_key):
+    for copy in sorted(copies, key=lambda item: (not item.decision.payer, item.decision.sort_key)):
         if copy.decision.payer and copy.network_snapshot_id:
             charges.apply_decision(model, model.attempts[copy.decision.attempt])
         else:

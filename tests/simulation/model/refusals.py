@@ -97,9 +97,9 @@ class _Causes:
         site, start_ms = self._model.sites[name], self._start_ms
         if SOURCES_LOST_REFUSAL.detail in refusal.detail:
             return site.may_lack_sources(start_ms)
-        if limits.may_watch_other_source(self._model, name):
-            if True in site.list_backup_values(site.is_drifted, start_ms):
-                return True
+        has_drifted_backup = True in site.list_backup_values(site.is_drifted, start_ms)
+        if has_drifted_backup and limits.may_watch_other_source(self._model, name):
+            return True
         start_ms = limits.get_drift_start_ms(site, start_ms, self._world.profile.hides_sources)
         return True in site.is_drifted.get_possible_values(start_ms)
 
@@ -111,9 +111,9 @@ class _Causes:
     def _pins_inactive_roster(self):
         """An idempotency key also pins the snapshot, through a retryable error or a rollback."""
         model, pinned = self._model, self._submission.pin
-        if self._command.idempotency_key and len(model.list_active_rosters(0)) > 1:
-            if any(map(self._may_keep_pin, list_key_uses(model, self._command))):
-                return True
+        key_uses = list_key_uses(model, self._command) if self._command.idempotency_key else ()
+        if len(model.list_active_rosters(0)) > 1 and any(map(self._may_keep_pin, key_uses)):
+            return True
         rosters = model.list_active_rosters(self._submission.started_ms)
         return pinned is not None and any(roster != pinned.roster for roster in rosters)
 
