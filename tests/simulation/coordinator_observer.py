@@ -93,7 +93,7 @@ class CoordinatorObserver:
             self._inspect_leader_entry(entry, state)
         for name in self._closed_datasets:
             if state.datasets[name].is_open:
-                coordinator_rollback.apply_copies(self._models[name])
+                coordinator_rollback.apply_copies(self._models[name], self._archive.find_network)
         for request in self._requests:
             self._inspect_request(request, state)
         for key in dict(writes):
@@ -249,6 +249,7 @@ class CoordinatorObserver:
         for call in split_call(body):
             if isinstance(call, Prepare):
                 attempt = model.record_prepare(call)
+                attempt.prepared_ms = model.now_ms
                 model.sites[site].requested_draws |= attempt.get_draws(site)
             elif isinstance(body, messages.Commit):
                 atomicity.check_commit_call(

@@ -7,7 +7,7 @@ from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
 from stickystats.site.state.draws import DRAW_PREFIX, decode_draw
 from stickystats.site.state.model import SiteState
-from tests.simulation.attempt_calls import Aborted, Committed, Vote, split_answer
+from tests.simulation.attempt_calls import Committed, Vote, split_answer
 from tests.simulation.model import atomicity, charges, coordinator_rollback, votes
 from tests.simulation.scheduler import require
 
@@ -48,6 +48,7 @@ class SiteObserver:
             charges.record_site_draw(model, name, draw_id, draw.state == "charged")
         for dataset_name, dataset in state.datasets.items():
             charges.check_site_ledger(self._models[dataset_name], name, dataset)
+            charges.check_attempt_states(self._models[dataset_name], name, dataset.attempts)
         if self._is_stopped and not state.missing_position:
             for model in self._models.values():
                 charges.record_restore(model, name)
@@ -76,8 +77,6 @@ class SiteObserver:
                 yes_numbers += [part.attempt] * (part.refusal is None)
             elif isinstance(part, Committed):
                 charges.record_commit(model, name, attempt)
-            elif isinstance(part, Aborted) and attempt:
-                attempt.aborted_sites.add(name)
         # An empty one went to a coordinator follower, in a message that is checked too.
         if isinstance(answer, messages.Committed) and answer.sealed:
             attempts = [model.attempts[number] for number in body.attempts]

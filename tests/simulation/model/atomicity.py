@@ -10,9 +10,6 @@ def check_votes_of_decision(model, attempt):
     require(has_every_yes, f"P6: attempt {attempt.number} was decided without every yes")
     is_withdrawn = attempt.number in model.log.withdrawn_numbers
     require(not is_withdrawn, f"P4: the withdrawn attempt {attempt.number} was decided")
-    for name, yes_ms in attempt.yes_times_ms.items():
-        is_void = yes_ms <= model.sites[name].last_void_vote_ms
-        require(not is_void, f"P4: attempt {attempt.number} used a vote that {name} has voided")
 
 
 def check_commit_call(attempt, record):

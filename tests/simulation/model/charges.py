@@ -17,7 +17,11 @@ def record_decision(model, number, sort_key):
     payer = attempt.call.analyst
     is_requester = (attempt.release_id, payer) in model.log.requesters
     require(is_requester, f"P4: {payer} pays for a cancelled request, or for another analyst's")
-    for name in attempt.snapshots:
+    # A restored coordinator first applies its backup's last entries, which rely on its old state.
+    is_replayed = any(attempt.prepared_ms <= rollback.rollback_ms for rollback in model.rollbacks)
+    for name in () if is_replayed else attempt.snapshots:
+        is_void = attempt.yes_times_ms[name] <= model.sites[name].last_void_vote_ms
+        require(not is_void, f"P4: attempt {number} used a vote that {name} has voided")
         check_site_is_recorded(model, name)
         _check_budget_of_decision(model, name, attempt)
     attempt.decided_ms = model.now_ms
@@ -94,6 +98,16 @@ def check_site_ledger(model, name, dataset):
         require(charged <= total, f"P4: {name} charged {charged}, above its total {total}")
 
 
+def check_attempt_states(model, name, attempts):
+    """A commit and an abort are final in the site's log, and exclude each other."""
+    final_states = model.sites[name].final_states
+    for number, attempt in attempts.items():
+        is_final = final_states.get(number, attempt.state) == attempt.state
+        require(is_final, f"P4: {name} has ended attempt {number}, and made it {attempt.state}")
+        if attempt.state != "prepared":
+            final_states[number] = attempt.state
+
+
 def check_values_are_charged(model, name, attempt):
     is_charged = attempt.get_draws(name) <= model.sites[name].charged_draws
     require(is_charged, f"P4: values left {name} without a charge")
@@ -101,9 +115,6 @@ def check_values_are_charged(model, name, attempt):
 
 def record_commit(model, name, attempt):
     check_values_are_charged(model, name, attempt)
-    if name in attempt.aborted_sites and name not in attempt.commit_times_ms:
-        is_forgotten = limits.has_outdated_ledger(model, name, attempt)
-        require(is_forgotten, f"P4: {name} both aborted and committed attempt {attempt.number}")
     attempt.commit_times_ms.setdefault(name, model.now_ms)
 
 

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from tests.simulation.model import charges
+from tests.simulation.model import charges, limits
 from tests.simulation.model.state import Rollback
 from tests.simulation.scheduler import require
 
@@ -78,12 +78,18 @@ def record_copy(model, copy, is_closed, may_be_forged):
     for name in copy.snapshots:
         is_charged = attempt.get_draws(name) <= model.sites[name].charge_times_ms.keys()
         require(is_charged, f"P4: a repair charges {name} for attempt {attempt.number} alone")
-    if record.payer:
+    if record.decision_number:
         is_authentic = record.sort_key in attempt.sort_keys and record.payer == attempt.call.analyst
+        require(record.payer, f"P4: the repair of attempt {attempt.number} charges no quota")
         require(is_authentic, f"P4: no log decided attempt {attempt.number} for {record.payer}")
     else:
-        has_cause = may_be_forged or attempt.conflict_sites.issuperset(copy.snapshots)
-        require(has_cause, f"P4: the repair of attempt {attempt.number} charges no quota")
+        is_unsigned = may_be_forged or limits.is_withheld(model, attempt.release_id)
+        require(is_unsigned, f"P4: the repair has lost the record of attempt {attempt.number}")
+        if record.payer:
+            is_accepted = limits.may_name_payer(
+                model, attempt, copy.snapshots, may_be_forged, record.payer
+            )
+            require(is_accepted, f"P4: no log decided attempt {attempt.number} for {record.payer}")
     model.counters["decision copied"] += 1
     model.log.recovered_ids.add(attempt.release_id)
     if is_closed:
@@ -92,14 +98,18 @@ def record_copy(model, copy, is_closed, may_be_forged):
         _charge_reporters(model, copy)
 
 
-def apply_copies(model):
+def apply_copies(model, find_network):
     """The gate opens. Each record that was reported until then is applied, in its first order."""
     copies, model.log.copies = model.log.copies, []
     for copy in sorted(copies, key=lambda item: (not item.decision.payer, item.decision.sort_key)):
-        if copy.decision.payer and copy.network_snapshot_id:
-            charges.apply_decision(model, model.attempts[copy.decision.attempt])
-        else:
-            _charge_reporters(model, copy)
+        attempt = model.attempts[copy.decision.attempt]
+        if copy.decision.decision_number and find_network(copy.network_snapshot_id):
+            charges.apply_decision(model, attempt)
+            continue
+        if copy.decision.decision_number:
+            has_cause = limits.may_lack_network_snapshot(model, attempt)
+            require(has_cause, f"P8: the repair lacks the snapshots of attempt {attempt.number}")
+        _charge_reporters(model, copy)
 
 
 def _charge_reporters(model, copy):

@@ -58,3 +58,19 @@ def list_draws_lost_by_both_sides(model, name):
     return set().union(
         *(item.get_draws(name) for item in attempts if is_lost_by_both_sides(model, name, item))
     )
+
+
+def may_name_payer(model, attempt, reporters, may_be_forged, payer):
+    """A record without a signature counts if two sites or the roster's only site report it."""
+    if may_be_forged and len(reporters) == 1:
+        return list(reporters) == model.members
+    analysts = {item.call.analyst for item in model.list_attempts(attempt.release_id)}
+    return payer in analysts and (len(reporters) > 1 or list(reporters) == model.members)
+
+
+def may_lack_network_snapshot(model, attempt):
+    """Only a site can return its lost snapshot: not while it is absent, or has lost it too."""
+    return any(
+        name not in model.members or has_outdated_ledger(model, name, attempt)
+        for name in attempt.snapshots
+    )

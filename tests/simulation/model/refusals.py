@@ -125,6 +125,8 @@ class _Causes:
         """Return whether `other` is another request, and can have had the key meanwhile."""
         if (other.command, other.queries) == (self._command, self._queries):
             return False
+        if other.refusal and other.refusal.is_charged:
+            return True  # The key stays bound, so that a repeat gets the late document.
         return other.refused_ms >= self._submission.started_ms or self._may_keep_pin(other)
 
     def _is_forbidden(self, name, refusal):

@@ -64,6 +64,7 @@ class SiteModel:
         self.requested_draws = set()  # Of the attempts that were sent to the site.
         self.charged_draws = set()  # In the site's current log.
         self.charge_times_ms = {}  # By draw: when any log of the site last charged it.
+        self.final_states = {}  # By attempt number, in the site's current log.
         self.opened_draws = set()  # Every site of their release has sent its sealed reply.
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
@@ -75,6 +76,7 @@ class SiteModel:
     def record_rollback(self, backup_ms, now_ms):
         self.backup_ms, self.rollback_ms = min(self.backup_ms, backup_ms), now_ms
         self.is_rolled_back, self.restored_ms = True, inf
+        self.final_states.clear()
         for setting in self.list_settings():
             setting.record_rollback()
 

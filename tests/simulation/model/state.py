@@ -30,12 +30,12 @@ class Attempt:
     roster: Roster
     snapshots: dict  # By site, in roster order.
     started_ms: float
+    prepared_ms: float = 0  # When a coordinator last sent its prepare.
     yes_times_ms: dict = field(default_factory=dict)  # By site: of its latest yes vote.
     no_sites: set = field(default_factory=set)
     decided_ms: float = inf  # The latest time at which a log decided it.
     sort_keys: set = field(default_factory=set)  # Of each such decision's record.
     commit_times_ms: dict = field(default_factory=dict)  # By site: of its first sealed reply.
-    aborted_sites: set = field(default_factory=set)
     conflict_sites: set = field(default_factory=set)  # A cheating coordinator called them.
 
     @property
