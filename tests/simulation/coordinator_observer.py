@@ -92,7 +92,7 @@ class CoordinatorObserver:
         else:
             self._inspect_leader_entry(entry, state)
         for name in self._closed_datasets:
-            if state.datasets[name].is_open:
+            if state.datasets[name].staged_key is None:
                 coordinator_rollback.apply_copies(self._models[name], self._archive.find_network)
         for request in self._requests:
             self._inspect_request(request, state)

@@ -1,6 +1,7 @@
 """One dataset of a run: its model and actors, the probe of its budgets, and its audit."""
 
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
+from stickystats.coordinator.state.archive import Unpublished
 from stickystats.coordinator.state.commands import Admit
 from stickystats.query.canonical.form_version import get_form_version
 from tests.simulation.analysts import Analysts
@@ -127,10 +128,17 @@ class DatasetRun:
             holders += [name] if dataset and dataset.reserved else []
         return holders
 
+    def is_settled(self):
+        """Return whether no reservation remains, and no document that a site can supply."""
+        machine = self._world.coordinator.get_leader().application.machine
+        return not self.list_reservation_holders() and not any(
+            isinstance(machine.get_release(release_id), Unpublished)
+            for release_id in outcomes.list_missing_documents(self.model)
+            if release_id not in self.model.refused_repeat_ids
+        )
+
     def audit_ledgers(self):
         """Audit every site that ever joined the dataset, dropped ones included."""
-        holders = self.list_reservation_holders()
-        require(not holders, f"P7: reservations remain at {holders}")
         answers.audit_requests(self.model)
         outcomes.audit_documents(self.model)
         if self._world.profile.max_dropped_sites:

@@ -117,7 +117,7 @@ class Simulation:
                 self._run_phase(upgrades.wait_for_next_version(self))
             for dataset in self._datasets:
                 self._run_phase(dataset.probe_budgets())
-            self._run_phase(self._wait_for_recovery())
+            self._run_phase(self._wait_until_settled())
             self._audit_ledgers()
         finally:
             logging.disable(logging.NOTSET)
@@ -219,20 +219,19 @@ class Simulation:
         """With every site connected, no reservation and no unpublished release may remain."""
         for group in self.sites.values():
             self.bring_online(group)
+        yield from self._wait_until_settled()
 
-        def is_settled():
-            return not self.get_coordinator_state().awaited_documents and not any(
-                dataset.list_reservation_holders() for dataset in self._datasets
-            )
-
-        yield from wait_until(lambda: self.is_quiescent() and is_settled())
+    def _wait_until_settled(self):
+        yield from wait_until(
+            lambda: self.is_quiescent() and all(dataset.is_settled() for dataset in self._datasets)
+        )
 
     def _wait_for_repair(self):
         """An epoch's repair needs neither the operator nor a steward."""
 
         def is_repaired():
             state = self.get_coordinator_state()
-            is_pending = state.get_open_check() or state.awaited_sites or state.awaited_documents
+            is_pending = state.get_open_check() or state.awaited_sites
             return not is_pending and not any(map(state.needs_repair, state.sites))
 
         yield from wait_until(lambda: self.is_quiescent() and is_repaired())

@@ -55,6 +55,9 @@ class SiteObserver:
         self._is_stopped = state.missing_position
         if isinstance(entry, commands.RecordSourceCheck) and entry.is_drifted:
             self._models[entry.dataset].sites[name].drift_report_ms = self._world.scheduler.now_ms
+        for item in entry.entries if isinstance(entry, commands.AttemptBatch) else ():
+            if isinstance(item, commands.PrepareAttempt) and item.is_repeat and item.refusal:
+                self._models[item.dataset].refused_repeat_ids.add(item.release_id)
         if state.log_position:
             self._check_fence(entry, state.log_position.epoch, writes)
 

@@ -43,7 +43,8 @@ def apply_decision(model, attempt):
 
 def _check_budget_of_decision(model, name, attempt):
     site, draws = model.sites[name], attempt.get_draws(name)
-    spent_draws = model.get_logged_draws(name) | site.charged_draws
+    logged_draws = model.get_logged_draws(name) - limits.list_cheated_draws(model, name)
+    spent_draws = logged_draws | site.charged_draws
     if not draws <= spent_draws:
         totals = site.total.get_possible_values(attempt.started_ms)
         totals += site.list_reverted_values(site.total, attempt.started_ms)

@@ -99,7 +99,7 @@ def record_copy(model, copy, is_closed, may_be_forged):
 
 
 def apply_copies(model, find_network):
-    """The gate opens. Each record that was reported until then is applied, in its first order."""
+    """Before the gate opens, each record that was reported is applied in its first order."""
     copies, model.log.copies = model.log.copies, []
     for copy in sorted(copies, key=lambda item: (not item.decision.payer, item.decision.sort_key)):
         attempt = model.attempts[copy.decision.attempt]

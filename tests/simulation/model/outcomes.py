@@ -86,8 +86,12 @@ def check_document_is_impossible(model, release_id):
     model.counters["decision without a document"] += 1
 
 
-def audit_documents(model):
+def list_missing_documents(model):
+    """Return the release ids that are decided or were published, and that have no document."""
     decided_ids = {attempt.release_id: None for attempt in model.log.decisions.values()}
-    for release_id in decided_ids | model.documents:
-        if release_id not in model.log.releases:
-            check_document_is_impossible(model, release_id)
+    return [key for key in decided_ids | model.documents if key not in model.log.releases]
+
+
+def audit_documents(model):
+    for release_id in list_missing_documents(model):
+        check_document_is_impossible(model, release_id)

@@ -124,6 +124,7 @@ class Model:
         self.attempts = {}  # By number.
         self.withdrawn_numbers = set()  # In any history.
         self.sealing_sites = defaultdict(set)  # By release id.
+        self.refused_repeat_ids = set()  # A restored site has refused to draw them again.
         self.draws = {}  # By draw id.
         self.sealed_replies = defaultdict(dict)  # By a batch's release ids, site and packed sizes.
         self.latest_replies = {}  # By site.
