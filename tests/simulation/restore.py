@@ -8,7 +8,13 @@ from types import SimpleNamespace
 
 from stickystats.protocol.messages import HistoryQuery
 from stickystats.site.server.steward.audit_server import AuditServer, GetAuditHead, ReadAudit
-from stickystats.site.server.steward.history_server import GetLocalState, HistoryServer, ReadHistory
+from stickystats.site.server.steward.history_server import (
+    FindCharges,
+    FindCommits,
+    GetLocalState,
+    HistoryServer,
+    ReadHistory,
+)
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
 from tests.simulation.scheduler import run_coroutine
@@ -32,6 +38,8 @@ def run_handler(participant, request):
     )
     handlers = {
         GetLocalState: HistoryServer(replica)._get_local_state,
+        FindCharges: HistoryServer(replica)._find_charges,
+        FindCommits: HistoryServer(replica)._find_commits,
         GetAuditHead: AuditServer(replica)._get_head,
         ReadAudit: AuditServer(replica)._read_page,
     }

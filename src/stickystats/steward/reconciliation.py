@@ -21,17 +21,21 @@ from stickystats.protocol.messages import (
 from stickystats.protocol.roster import Roster, get_roster_id
 from stickystats.query.identity import get_draw_id, get_draw_ids, list_drawn_ids
 from stickystats.query.statistics.pricing import convert_cost, get_definition_cost
-from stickystats.site.server.steward.audit_server import GetAuditHead
-from stickystats.site.server.steward.history_server import GetLocalState, LocalState, ReadHistory
-from stickystats.site.state.audit import decode_audit_event
+from stickystats.site.server.steward.history_server import (
+    FindCharges,
+    FindCommits,
+    GetLocalState,
+    LocalState,
+    ReadHistory,
+)
 from stickystats.site.state.commands import RestoreCharges, RestoredCharge
-from stickystats.steward.audit_report import REQUEST_KINDS, iterate_events
 from stickystats.steward.client import StewardClient
 
 # Where a draw is charged: "open" is a decided release whose commit can still be on its way.
 Source = Literal["coordinator", "open", "site"]
 
 CACHE_KIB = 32 << 10
+LOOKUP_COUNT = 2048  # Of ids per call, which the site's leader answers on its event loop.
 
 _decode_entry = msgspec.msgpack.Decoder(ChargedStatistics).decode
 
@@ -82,6 +86,10 @@ class Comparison:
         first read is in the site's ledger, and a charge in that ledger is in one of the two reads,
         however many releases are in flight.
         """
+        rollback_id, cursor = self.local.catalogue_cursor
+        is_restore = self.local.missing_position is not None and not self._omits_definitions
+        if is_restore and cursor and rollback_id == self.remote.rollback_id:
+            return self._compare_later_draws(cursor)
         self._insert_draws(self._read_coordinator(is_first_read=True))
         for entry in self._client.read_ledger():
             if entry.state != "charged":
@@ -100,12 +108,9 @@ class Comparison:
 
     def read_audited_releases(self) -> None:
         """Call before `iterate_lost_releases`. A site logs a commit before it is published."""
-        call_leader = self._client.call_leader
-        for _, _, encoded in iterate_events(call_leader, call_leader(GetAuditHead()).sequence):
-            event = decode_audit_event(encoded)
-            if REQUEST_KINDS.get(event.kind) == "release":
-                query = "INSERT OR IGNORE INTO audited_releases VALUES (?)"
-                self._database.execute(query, (event.release_id,))
+        for release_ids in self._select_ids("catalogue", "release_id"):
+            rows = [(item,) for item in self._client.call_leader(FindCommits(release_ids))]
+            self._database.executemany("INSERT OR IGNORE INTO audited_releases VALUES (?)", rows)
 
     def iterate_lost_releases(self) -> Iterator[RestoreCharges]:
         """Yield the catalogue entries whose audit event or charges the site lacks, oldest first.
@@ -135,6 +140,21 @@ class Comparison:
 
     def get_unit(self, dataset: str) -> Unit:
         return self.local.units.get(dataset) or self.remote.offers[dataset].unit
+
+    def _compare_later_draws(self, cursor: int) -> None:
+        """The coordinator has lost nothing, so only the site's ledger can lack a charge."""
+        self._catalogue_cursor = cursor
+        self._insert_draws(self._read_coordinator(is_first_read=True))
+        for draw_ids in self._select_ids("draws", "draw_id"):
+            for draw_id, cost in self._client.call_leader(FindCharges(draw_ids)).items():
+                self._remove_draw(draw_id, cost, is_site_only=False)
+
+    def _select_ids(self, table: str, column: str) -> Iterator[list[bytes]]:
+        """Yield them in pages, between which the table may change."""
+        query = f"SELECT {column} FROM {table} WHERE {column} > ? ORDER BY {column} LIMIT ?"
+        ids = [b""]
+        while ids := [row[0] for row in self._database.execute(query, (ids[-1], LOOKUP_COUNT))]:
+            yield ids
 
     def _find_draw(self, draw_id: bytes, source: Source) -> Difference | None:
         query = "SELECT * FROM draws WHERE draw_id = ? AND source = ?"

@@ -51,7 +51,7 @@ def restore_ledger(
         confirm_action("Restore?", is_confirmed)
         problems = plan.apply(client)
         client.delete_event_copies(lost_events)
-        # Until a rollback is noticed, a deposed coordinator leader can commit a refused attempt.
+        # Only a rollback of the coordinator leaves it without a site's charge.
         if comparison.sum_differences("site"):
             repair_coordinator(client)
     print(f"Restored {client.site_name}.")

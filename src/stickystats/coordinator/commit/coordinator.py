@@ -536,6 +536,7 @@ class Coordinator:
                     replaced_position=self._site_checks.get_replaced_position(link),
                     needs_report=not is_fenced,
                     outcomes=self._take_outcomes(link),
+                    catalogue_size=state.catalogue_size,
                     protocol_version=self._group.protocol_version,
                     leader_nonce=link.leader_nonce,
                     cancellations=self._site_checks.sign_unlogged_cancellations(link),

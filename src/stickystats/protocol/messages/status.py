@@ -170,3 +170,4 @@ class Acknowledgement(Message, frozen=True, tag=2):
     leader_nonce: LeaderNonce = b""  # Of the `Status` that it answers.
     outcomes: AttemptOutcomes = ()  # Of those `Status.unresolved_attempts` that have one.
     cancellations: tuple[Cancellation, ...] = ()  # After its `last_cancellation_ids`.
+    catalogue_size: Number = 0  # At `log_position`; see `SiteState.catalogue_cursor`.

@@ -140,6 +140,7 @@ class Reporter:
             position,
             self.acknowledgement.replaced_position,
             number,
+            (self.acknowledgement.rollback_id, self.acknowledgement.catalogue_size),
         )
         is_new = state.is_new_position(position) or number > state.confirmed_event_number
         if not is_new or entry == self._proposed_entry:

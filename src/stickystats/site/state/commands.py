@@ -311,6 +311,7 @@ class RecordLogPosition(Entry, frozen=True, tag=70):
     log_position: LogPosition | None
     replaced_position: LogPosition | None
     event_number: int  # The latest of this site's events in the log up to `log_position`.
+    catalogue_cursor: tuple[bytes, int] = (b"", 0)  # As in `SiteState`.
 
 
 class RecordHour(Entry, frozen=True, tag=51):

@@ -100,6 +100,8 @@ class SiteMachine:
                 if self._accept_log_position(entry.log_position, entry.replaced_position):
                     number = max(state.confirmed_event_number, entry.event_number)
                     state.confirmed_event_number = number
+                    if self.is_serving:  # A `CheckPosition` of the same message precedes it.
+                        state.catalogue_cursor = entry.catalogue_cursor
             case commands.CheckCoordinator():
                 self.administration.restoration.check_coordinator(entry)
             case commands.RaiseSparseFloor() if self.is_serving:

@@ -241,6 +241,9 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_event_number: int = 0  # The latest that any coordinator has acknowledged.
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
+    # A rollback id of the coordinator, and its catalogue's size then. This ledger has a yes vote on
+    # each of its releases before that, so a restore reads only the later ones.
+    catalogue_cursor: tuple[bytes, int] = (b"", 0)
     cancellations: CancellationLists = {}  # Kept like `revocation_ids`.
 
     def is_fenced(

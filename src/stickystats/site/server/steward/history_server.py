@@ -42,6 +42,7 @@ class LocalState(msgspec.Struct, forbid_unknown_fields=True):
     # By dataset: the snapshots on which an unfinished release may have been saved, and lost.
     awaited_snapshots: dict[str, list[str]] = {}
     is_ledger_unchecked: bool = False  # From a reboot or restore until the coordinator answers.
+    catalogue_cursor: tuple[bytes, int] = (b"", 0)  # As in `SiteState`.
 
 
 class GetLocalState(Request[LocalState], frozen=True):
@@ -56,6 +57,18 @@ class CheckPositions(Request[list[Position]], frozen=True):
     """Return those of `positions` that a rollback lost. Any past the last restore stop the site."""
 
     positions: list[Position]
+
+
+class FindCharges(Request[dict[bytes, str]], frozen=True):
+    """Return the cost of each of `draw_ids` that is charged."""
+
+    draw_ids: list[bytes]
+
+
+class FindCommits(Request[list[bytes]], frozen=True):
+    """Return those of `release_ids` that the audit trail has a commit or a restore of."""
+
+    release_ids: list[bytes]
 
 
 class ReadHistory(Request[HistoryPage], frozen=True):
@@ -74,11 +87,22 @@ class HistoryServer:
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, GetLocalState, self._get_local_state)
         register_method(transport, ReadHistory, self._read_history)
+        register_method(transport, FindCharges, self._find_charges)
+        register_method(transport, FindCommits, self._find_commits)
         register_method(transport, GetEvent, self._get_event)
         register_method(transport, CheckPositions, self._check_positions)
 
     async def _get_event(self, _: GetEvent) -> SiteEvent:
         return (await self._replica.read_machine()).create_event()
+
+    async def _find_charges(self, request: FindCharges) -> dict[bytes, str]:
+        get_draw = (await self._replica.read_machine()).ledger.get_draw
+        draws = zip(request.draw_ids, map(get_draw, request.draw_ids), strict=True)
+        return {key: draw.cost for key, draw in draws if draw and draw.state == "charged"}
+
+    async def _find_commits(self, request: FindCommits) -> list[bytes]:
+        find_commit = (await self._replica.read_machine()).ledger.find_commit
+        return list(filter(find_commit, request.release_ids))
 
     async def _check_positions(self, request: CheckPositions) -> list[Position]:
         machine = await self._replica.read_machine()
@@ -110,6 +134,7 @@ class HistoryServer:
                 for name, item in datasets.items()
             },
             (state.is_cold_start_unchecked or state.is_restore_unchecked) and not is_acknowledged,
+            state.catalogue_cursor,
         )
 
     async def _read_history(self, request: ReadHistory) -> HistoryPage:
