@@ -20,6 +20,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [budget-defaults.md](budget-defaults.md) | Defaults that let a budget last |
 | [call-copies.md](call-copies.md) | One, two or three copies of a call, by round trip |
 | [code-delay-grid.md](code-delay-grid.md) | A shorter delay for codes, removed because it leaked on a busy core |
+| [final-decisions.md](final-decisions.md) | Charging at the decision, unpublished releases, and what that deleted |
 | [commit-protocol.md](commit-protocol.md) | Attempts, where documents are saved, and dropping a site |
 | [coordinator-cpu.md](coordinator-cpu.md) | The coordinator's CPU time per release, in 0.7.0 |
 | [coordinator-loop.md](coordinator-loop.md) | The profile of the coordinator's saturated loops, and what twice the cores give |

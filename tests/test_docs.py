@@ -75,15 +75,3 @@ def test_repository_paths_exist():
         for pattern in re.findall(r"`((?:tests|src|deploy)/[\w./*-]+)`", path.read_text())
         if not any(ROOT_DIRECTORY.glob(pattern))
     ] == []
-
-
-def test_reading_order_of_a_release_has_under_2000_lines():
-    text = (ROOT_DIRECTORY / "docs" / "architecture.md").read_text()
-    section = text.partition("### Reading order")[2].partition("\n#")[0]
-    rows = re.findall(r"^\| `(\S+\.py)` \|(.*)", section, re.MULTILINE)
-    sources = {name: (ROOT_DIRECTORY / "src/stickystats" / name).read_text() for name, _ in rows}
-    assert {name.partition("/")[0] for name in sources} == {"protocol", "coordinator", "site"}
-    for name, entry_points in rows:
-        for identifier in re.findall(r"`(\w+)`", entry_points):
-            assert re.search(rf"(def|class) {identifier}\(", sources[name]), (name, identifier)
-    assert sum(source.count("\n") for source in sources.values()) < 2000

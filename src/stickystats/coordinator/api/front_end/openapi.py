@@ -48,9 +48,9 @@ _ERROR_DESCRIPTIONS = {
     401: "`unauthenticated`",
     403: "`forbidden`",
     404: "`not_found`",
-    409: "Refused, and nothing is charged: `budget_exceeded`, `quota_exceeded`, `data_drift`, "
-    "`snapshot_retired`, `site_policy`, `roster_changed`, `rolled_back`, `cancelled` or "
-    "`idempotency_conflict`. A cancellation that is too late gets `already_decided`.",
+    409: "Refused, at no cost unless `is_charged`: `budget_exceeded`, `quota_exceeded`, "
+    "`data_drift`, `snapshot_retired`, `site_policy`, `roster_changed`, `rolled_back`, "
+    "`cancelled` or `idempotency_conflict`. A late cancellation gets `already_decided`.",
     413: "`too_large`",
     429: "`rate_limited`",
     500: "`internal_error`",
@@ -58,7 +58,7 @@ _ERROR_DESCRIPTIONS = {
 }
 _OPEN_RELEASE_DESCRIPTIONS = {
     202: "Pending. The request is durable and finishes without the client.",
-    308: "Superseded after a roster change.",
+    308: "A drop continued the request under another id, before version 0.9.0.",
 }
 _AXIS_INDEXES = {
     "description": "JSON: per statistic, the index in its `by` of each of the document's `axes`.",
