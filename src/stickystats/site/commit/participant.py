@@ -91,6 +91,7 @@ class Participant:
         self._history_queries: list[messages.HistoryQuery] = []
         self._history_pages: dict[int, messages.HistoryPage] = {}  # They wait for their schemas.
         self._recovery_answers: list[tuple[Peer, bytes]] = []
+        self._answer: messages.Acknowledgement | None = None  # The latest with outcomes, if new.
         self._ticket_count = 0
         self._proposed_position: messages.Position | None = None
         self.reporter: Reporter | None = None  # Present while this replica leads.
@@ -138,7 +139,7 @@ class Participant:
         nonce = self._random.randbytes(messages.LEADER_NONCE_BYTES)
         self.reporter = Reporter(self._group, nonce) if is_leader else None
         self._responder = self._create_responder(nonce) if is_leader else None
-        self._proposed_position, self._hour_start_ms = None, self._now_ms
+        self._proposed_position, self._answer, self._hour_start_ms = None, None, self._now_ms
         callbacks, self._steward_callbacks = self._steward_callbacks, {}
         for callback in callbacks.values():
             callback(LeadershipLost())
@@ -175,6 +176,7 @@ class Participant:
         self.checks.inline_check_count = 0
         if self._responder is not None:
             self._responder.flush()
+            self._apply_outcomes()
             if self._now_ms - self._hour_start_ms >= MILLISECONDS_PER_HOUR:
                 self._hour_start_ms = self._now_ms
                 self._propose(commands.RecordHour(self._get_time_ms()))
@@ -226,7 +228,7 @@ class Participant:
         self._unpin_rosters(message.oldest_roster_versions)
         if is_current and self.machine.is_serving:
             self._pin_offered_rosters(self.reporter.offers or {})
-            self._apply_outcomes(message)
+            self._answer = message if message.outcomes else self._answer
             self.reporter.send_new_questions(self.machine)
             if message.sparse_floor:
                 self._raise_sparse_floors(message.sparse_floor)
@@ -395,11 +397,15 @@ class Participant:
             fields = (rollback_id, is_final, self._get_expected_rollback_id(message))
             self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
 
-    def _apply_outcomes(self, acknowledgement: messages.Acknowledgement) -> None:
+    def _apply_outcomes(self) -> None:
         """As with a call, the entry has no effect after a later fence."""
-        time_ms, position = self._get_time_ms(), acknowledgement.log_position
-        if entries := tuple(plan_outcomes(self.machine.state, acknowledgement.outcomes, time_ms)):
-            self._propose(commands.AttemptBatch(time_ms, OUTCOMES_CALL_ID, entries, position))
+        if (answer := self._answer) is None:
+            return
+        self._answer, time_ms = None, self._get_time_ms()
+        if entries := tuple(plan_outcomes(self.machine.state, answer.outcomes, time_ms)):
+            self._propose(
+                commands.AttemptBatch(time_ms, OUTCOMES_CALL_ID, entries, answer.log_position)
+            )
 
     def _raise_sparse_floors(self, floor: messages.SparseFloor) -> None:
         for name, dataset in self.machine.state.datasets.items():
