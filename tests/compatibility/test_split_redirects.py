@@ -3,7 +3,7 @@
 import pytest
 
 from stickystats.coordinator.state.archive import Archive, Redirect
-from stickystats.coordinator.state.drops.redirects import (
+from stickystats.coordinator.state.redirects import (
     MissingTarget,
     follow_analyst,
     follow_source,

@@ -5,11 +5,11 @@ import json
 from types import SimpleNamespace
 
 from msgspec.structs import replace
-from stickystats.coordinator.state.drops.redirects import follow_analyst
 
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.state import commands
+from stickystats.coordinator.state.redirects import follow_analyst
 from stickystats.protocol import messages
 from stickystats.query.schema.model import encode_schema, parse_schema
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, LINEAGE, get_site_member
@@ -125,7 +125,7 @@ class CoordinatorLog(Replayer):
 
     def change_roster(self, sites):
         assert self.submit_command(commands.ProposeRoster(DATASET, tuple(sites))).refusal is None
-        roster_ids = self.dataset.list_proposed_roster_ids()
+        roster_ids = list(filter(None, [self.dataset.proposed_roster_id]))
         for site in sites:
             self.update_view(site, roster_ids=(*self.views[site].roster_ids, *roster_ids))
 
@@ -134,17 +134,11 @@ class CoordinatorLog(Replayer):
             self.apply_entry(commands.ContinueSweeps())
 
     def finish_roster_change(self):
-        """Log what a leader does, with sites that have charged none of the superseded attempts."""
+        """Log what a leader does once the remaining sites have acknowledged the aborts."""
         self.finish_sweeps()
         for request in list(self.requests.values()):
             if request.withdrawal:
                 self.refuse_release(request.release_id, request.withdrawal)
-        self.settle_attempts()
-
-    def settle_attempts(self):
-        for name, site in self.machine.state.sites.items():
-            outcomes = dict.fromkeys(site.unsettled_attempts, False)
-            self.apply_entry(commands.SettleAttempts(name, POSITION, outcomes))
         self.finish_sweeps()
 
     def admit_names(self, names, analyst=ADMINISTRATOR, pinned_id=None, **fields):
@@ -163,12 +157,15 @@ class CoordinatorLog(Replayer):
 
     def decide_release(self, release_id):
         vote = (release_id, self.requests[release_id].attempt, b"signatures")
-        self.apply_entry(commands.RecordVotes(b"call", 0, {}, (vote,)))
+        self.apply_entry(
+            commands.RecordVotes(b"call", self.machine.state.log_sequence, 0, {}, (vote,))
+        )
 
     def publish_release(self, release_id):
+        self.decide_release(release_id)
         self.apply_entry(commands.Publish(release_id, self.requests[release_id].attempt, {}, b"x"))
 
     def refuse_release(self, release_id, refusal=None, **fields):
         refusal = refusal or messages.Refusal("data_drift", "", SITES[:1])
         attempt = self.requests[release_id].attempt
-        self.apply_entry(commands.Refuse(release_id, attempt, {}, refusal, (), **fields))
+        self.apply_entry(commands.Refuse(release_id, attempt, {}, refusal, **fields))

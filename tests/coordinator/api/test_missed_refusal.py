@@ -13,8 +13,8 @@ from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.commands import SetToken
-from stickystats.coordinator.state.drops.redirects import follow_analyst
 from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.redirects import follow_analyst
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
 

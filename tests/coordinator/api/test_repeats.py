@@ -4,12 +4,12 @@ import json
 
 import numpy as np
 import pytest
-from stickystats.coordinator.state.drops.redirects import follow_source
 
 from stickystats.coordinator.api.axis_orders import AxisOrderSelector
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.archive import Saved
 from stickystats.coordinator.state.model import Refused
+from stickystats.coordinator.state.redirects import follow_source
 from stickystats.protocol.document import expand_document
 from stickystats.query.errors import InvalidRequest
 from stickystats.query.events.vocabulary import get_unavailable_vocabulary
