@@ -42,6 +42,7 @@ class Faults:
 
     def stop_faults(self):
         self._network.heal()
+        self._world.coordinator.on_commit = None
         for group in self._world.groups:
             group.on_election = None
             for node in group.nodes:
@@ -88,6 +89,16 @@ class Faults:
     def isolate_group(self, node):
         nodes = self._network.nodes.values()
         self._separate_nodes(node.group.nodes, nodes, self._random.uniform(0, 4500))
+
+    def interrupt_commit(self, _):
+        """Let the next commit reach only one site. Only presets select this fault."""
+        world, random = self._world, self._random
+
+        def isolate_sites():
+            for group in random.sample(world.groups[1:], len(world.sites) - 1):
+                self._separate_nodes(group.nodes, world.coordinator.nodes, random.uniform(0, 2000))
+
+        world.coordinator.on_commit = isolate_sites
 
     def pause_process(self, node):
         node.pause(self._draw_duration_ms())

@@ -165,6 +165,7 @@ class CoordinatorGroup(Group):
     def __init__(self, world, replica_count, genesis):
         super().__init__(world, messages.COORDINATOR_GROUP, replica_count)
         self._observer = CoordinatorObserver(world, self.history)
+        self.on_commit = None  # Called once, before the next commit is sent.
         self._genesis = genesis
 
     def create_application(self, node, handle):
@@ -195,7 +196,12 @@ class CoordinatorGroup(Group):
             node.call_later(world.random.random(), finish_assembly, job.call_id, part)
 
     def inspect_message(self, node, peer, payload):
-        self._observer.inspect_message(peer.group, messages.decode_coordinator_message(payload))
+        message = messages.decode_coordinator_message(payload)
+        self._observer.inspect_message(peer.group, message)
+        body = isinstance(message, messages.Call) and self.world.call_bodies[message.call_id]
+        if self.on_commit and isinstance(body, messages.Commit):
+            callback, self.on_commit = self.on_commit, None
+            callback()
 
     def save_models(self):
         return self._observer.save_models()

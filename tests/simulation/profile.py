@@ -407,6 +407,28 @@ PRESETS["repairs_with_drops"] = (
         "roster_changes": ("drop", "return"),
     }
 )
+_PARTIAL_COMMITS = _PROTOCOL | {
+    "fault_names": ("interrupt_commit", "interrupt_commit", "isolate_group", "crash_process"),
+    "fault_interval_ms": 300,
+    "duration_ms": 4000,
+    "query_count": 36,
+    "request_count": 40,
+    "budget_count": 30,
+    "quota_count": 12,
+}
+_STEWARD_ACTIONS = {"steward_action_names": STEWARD_ACTION_NAMES, "steward_interval_ms": 400}
+PARTIAL_COMMIT_PRESETS = {
+    f"partial_commits_{name}{suffix}": _PARTIAL_COMMITS | workload | {"rollback_targets": targets}
+    for name, targets in (
+        {"site": ("site",), "coordinator": ("coordinator",)} | _ROLLBACK_PAIRS
+    ).items()
+    for suffix, workload in {
+        "": {},
+        "_drops": _POOLED | {"pooled_rate": 0.3, "roster_changes": ("drop", "drop", "return")},
+        "_stewards": _STEWARD_ACTIONS | {"cancellation_rate": 0.2},
+    }.items()
+}
+PRESETS |= PARTIAL_COMMIT_PRESETS
 
 
 # Swarm seeds rarely combine two rollbacks, or one with a drop, so those presets have most weight.
