@@ -15,6 +15,7 @@ from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.replica import Replica
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.commit import history
+from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.coordinator.commit.driver import Driver
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.recovery import cold_start, epoch
@@ -43,6 +44,7 @@ from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.commands import AbortAttempt
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import Dataset, SiteState
+from stickystats.site.state.recovery.releases import RestoredReleases
 from stickystats.site.state.steward.administration import Administration
 from tests.consensus import test_recovery_rules as consensus_bugs
 from tests.simulation import groups
@@ -62,10 +64,6 @@ class InjectedBug(NamedTuple):
 
 def ignore_call(*arguments):
     return None
-
-
-def ignore_own_signature(self, dataset, entry, *arguments, decide_vote=Ledger._decide_vote):
-    return decide_vote(self, dataset, replace(entry, is_vote_lost=False), *arguments)
 
 
 def abandon_document(self, release_id, document):
@@ -173,11 +171,16 @@ def answer_with_commit(self, attempt, release_id, find=Decisions.find_decision):
     return find(self, attempt, release_id) or DecisionRecord(0, 0, attempt, release_id, b"", (), "")
 
 
-def answer_behind_closed_gate(self, question, find=Decisions.find_outcome):
-    if question.dataset in self._state.datasets and self._gate.awaits_sites(question.dataset):
-        decision = self.find_decision(question.attempt, question.release_id)
-        return AttemptOutcome(question.dataset, question.attempt, decision)
-    return find(self, question)
+def answer_behind_closed_gate(self, link):
+    find_decision = self.machine.admission.decisions.find_decision
+    questions, link.unresolved_attempts = link.unresolved_attempts, ()
+    decisions = [find_decision(item.attempt, item.release_id) for item in questions]
+    open_numbers = {request.attempt for request in self.machine.state.requests.values()}
+    return tuple(
+        AttemptOutcome(item.dataset, item.attempt, decision and self.signer.sign_decision(decision))
+        for item, decision in zip(questions, decisions, strict=True)
+        if item.attempt not in open_numbers
+    )
 
 
 def list_undecided_as_charged(machine, site, start):
@@ -286,10 +289,12 @@ INJECTED_BUGS = {
     "undecided_attempt_committed_by_question": InjectedBug(
         "drops", "P6", Decisions, "find_decision", answer_with_commit
     ),
-    "floor_refunds": InjectedBug("drops", "P[248]", Ledger, "prepare", abort_below_floor),
+    "floor_refunds": InjectedBug(
+        "partial_commits_site_drops", "P2", Ledger, "prepare", abort_below_floor
+    ),
     # A site's restore.
     "lost_vote_not_recognized": InjectedBug(
-        "lost_votes", "P[27]", Ledger, "_decide_vote", ignore_own_signature
+        "lost_votes", "P[27]", RestoredReleases, "has_lost_vote", ignore_call
     ),
     "restore_omits_open_decisions": InjectedBug(
         "restores_with_crashes",
@@ -306,17 +311,21 @@ INJECTED_BUGS = {
         list_undecided_as_charged,
     ),
     "votes_not_voided": InjectedBug(
-        "restores_with_crashes", "P4: .* has voided", Decisions, "void_votes", ignore_call
+        "partial_commits_site", "P4: .* has voided", Decisions, "void_votes", ignore_call
     ),
     # A coordinator's rollback.
     "lost_attempt_stays_reserved": InjectedBug(
         "coordinator_rollback", "P[47]", Dataset, "list_unresolved_attempts", lambda *arguments: []
     ),
     "question_answered_behind_closed_gate": InjectedBug(
-        "coordinator_rollback", "P[248]", Decisions, "find_outcome", answer_behind_closed_gate
+        "partial_commits_coordinator",
+        "P2: .* has no document",
+        Coordinator,
+        "_take_outcomes",
+        answer_behind_closed_gate,
     ),
     "late_record_charges_every_site": InjectedBug(
-        "coordinator_and_site_drops",
+        "partial_commits_coordinator_drops",
         "P4: the coordinator charged",
         lost_decisions,
         "_charge_reporters",

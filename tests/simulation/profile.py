@@ -344,6 +344,9 @@ PRESETS["outages_with_rollback"] = PRESETS["pooled_outages"] | {
 }
 PRESETS["outages_with_restore"] = PRESETS["pooled_outages"] | {"rollback_targets": ("site",)}
 PRESETS["lost_votes"] = PRESETS["restores_with_crashes"] | {
+    "fault_names": ("interrupt_commit", "crash_process"),
+    "query_count": 36,
+    "request_count": 40,
     "steward_action_names": ("toggle_drift",),
     "steward_interval_ms": 200,
     "forbids_smoker": False,

@@ -126,7 +126,7 @@ def test_no_share_leaves_unless_the_whole_batch_is_charged(site, numbers):
 def test_no_share_leaves_if_an_abort_overtakes_part_of_the_batch(site):
     site.send_calls(create_prepare(1, [FIRST]), create_prepare(2, [SECOND]))
     replies = site.send_calls(Abort(DATASET, 2), messages.Commit(DATASET, (1, 2)))
-    assert replies == [Aborted(2, False), NotPrepared(1), NotPrepared(2)]
+    assert replies == [Aborted(2), NotPrepared(1), NotPrepared(2)]
 
 
 def test_release_cannot_be_sealed_under_the_smaller_roster_of_another(site):
@@ -166,7 +166,7 @@ def test_roster_cannot_shrink_or_change(site, roster):
     offer = messages.DatasetOffer("epsilon", (fixtures.ENCODED_SCHEMA,), (roster,))
     site.receive(messages.Acknowledgement(None, 0, {DATASET: roster.version}, 9, {DATASET: offer}))
     commit_attempt(site, create_prepare(1, [FIRST]))
-    call = create_prepare(2, [FIRST], roster, supersedes=[1])
+    call = create_prepare(2, [FIRST], roster)
     assert "not approved this roster" in get_refusal(site, call).detail
     assert site.send_calls(Commit(DATASET, 2)) == [NotPrepared(2)]
 
@@ -239,11 +239,10 @@ def test_noncanonical_definition_is_refused(site, definition):
     [
         [Abort(DATASET, 1)],
         [create_prepare(2, [FIRST]), Abort(DATASET, 2)],
-        [create_prepare(2, [SECOND], supersedes=[1]), Abort(DATASET, 2)],
-        [create_prepare(2, [FIRST], supersedes=[1]), Abort(DATASET, 2), Abort(DATASET, 1)],
+        [create_prepare(2, [FIRST]), Abort(DATASET, 2), Abort(DATASET, 1)],
         [create_prepare(2, [SECOND], floor=2), Abort(DATASET, 2), Abort(DATASET, 1)],
     ],
-    ids=["abort", "shared draw", "superseded", "inherited", "floor"],
+    ids=["abort", "shared draw", "both holders", "floor"],
 )
 def test_no_refund_for_a_value_that_left(site, calls):
     commit_attempt(site, create_prepare(1, [FIRST]))
@@ -258,10 +257,10 @@ def test_commit_and_abort_in_one_batch_exclude_each_other(site, is_commit_first)
     assert get_refusal(site, create_prepare(1, [FIRST])) is None
     if is_commit_first:
         committed, aborted = site.send_calls(Commit(DATASET, 1), Abort(DATASET, 1))
-        assert isinstance(committed, Committed) and aborted == Aborted(1, True)
+        assert isinstance(committed, Committed) and aborted == Aborted(1)
     else:
         replies = site.send_calls(Abort(DATASET, 1), Commit(DATASET, 1))
-        assert replies == [Aborted(1, False), NotPrepared(1)]
+        assert replies == [Aborted(1), NotPrepared(1)]
     assert site.get_account() == ("0.1" if is_commit_first else "0", "0")
 
 
@@ -283,45 +282,41 @@ def test_refunded_draw_is_paid_for_again(site):
     site.send_calls(create_prepare(1, [FIRST]))
     site.send_calls(Abort(DATASET, 1))
     commit_attempt(site, create_prepare(2, [SECOND, THIRD, FOURTH]))
-    for call in (create_prepare(3, [FIRST]), create_prepare(4, [FIRST], supersedes=[1, 2])):
-        assert get_refusal(site, call).code == "budget_exceeded"
+    assert get_refusal(site, create_prepare(3, [FIRST])).code == "budget_exceeded"
 
 
-def test_inheritance_ends_with_an_abort_in_the_same_batch(site):
-    """The leader sees an inheritable vote, which is gone when the entry applies."""
-    site.send_calls(create_prepare(1, [FIRST]))
-    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
-    _, vote = site.send_calls(Abort(DATASET, 1), create_prepare(2, [FIRST], supersedes=[1]))
-    assert vote.refusal.code == "site_policy"
+def answer_question(site, attempt):
+    """Tell the site that `attempt` was never decided."""
+    outcomes = (messages.AttemptOutcome(DATASET, attempt, None),)
+    site.receive(messages.Acknowledgement(None, 0, {}, 0, None, outcomes=outcomes))
+    site.flush()
 
 
-def test_supersedes_inherits_a_vote_only_for_the_same_draws(site):
-    site.send_calls(create_prepare(1, [FIRST]), create_prepare(2, [SECOND]))
-    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
-    assert (
-        get_refusal(site, create_prepare(3, [FIRST, THIRD], supersedes=[1])).code == "site_policy"
-    )
-    assert get_refusal(site, create_prepare(4, [SECOND], supersedes=[2])) is None
-    assert site.send_calls(Commit(DATASET, 1), Commit(DATASET, 2)) == [
-        NotPrepared(1),
-        NotPrepared(2),
-    ]
-    assert site.get_account() == ("0", "0.1")
-
-
-def test_abort_reports_a_charge_that_a_superseded_attempt_made(site):
+def test_answer_to_a_question_refunds_only_a_reservation(site):
     commit_attempt(site, create_prepare(1, [FIRST]))
-    site.send_calls(create_prepare(3, [FIRST], supersedes=[1, 2]))
-    assert site.send_calls(Abort(DATASET, 3)) == [Aborted(3, True)]
+    site.send_calls(create_prepare(2, [FIRST, SECOND]))
+    for attempt in (1, 2):
+        answer_question(site, attempt)
+    assert site.get_account() == ("0.1", "0")
+    assert site.send_calls(Commit(DATASET, 2)) == [NotPrepared(2)]
 
 
-def test_floor_closes_attempts_for_good(site):
+@pytest.mark.parametrize("signatures", [bytes(24), b"x" * 8, b"x"])
+def test_invented_vote_signature_does_not_skip_the_policy(site, signatures):
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
+    call = replace(create_prepare(1, [FIRST]), vote_signatures=signatures)
+    assert get_refusal(site, call).code == "site_policy"
+
+
+def test_floor_refunds_nothing_and_closes_finished_attempts_permanently(site):
     site.send_calls(create_prepare(1, [FIRST]))
     site.send_calls(create_prepare(5, [SECOND], floor=2**62))
     site.send_calls(create_prepare(6, [SECOND], floor=0))
+    assert (site.dataset.floor, site.get_account()) == (5, ("0", "0.2"))
+    assert get_refusal(site, create_prepare(2, [THIRD])) == responder.CLOSED_REFUSAL
+    answer_question(site, 1)
     assert site.send_calls(Commit(DATASET, 1)) == [NotPrepared(1)]
     assert get_refusal(site, create_prepare(1, [FIRST])) == responder.CLOSED_REFUSAL
-    assert site.dataset.floor == 5
     assert site.get_account() == ("0", "0.1")
 
 
@@ -349,16 +344,9 @@ def test_authentic_lost_position_stops_a_site(site):
 
 def test_tombstones_are_bounded(site, monkeypatch):
     monkeypatch.setattr(limits, "MAX_ATTEMPTS_PER_DATASET", 1000)
-    for batch in range(20):
-        numbers = range(10_000 * (batch + 1), 10_000 * (batch + 2), 1000)
-        floor = min(site.dataset.attempts, default=0) + 1
-        site.send_calls(
-            *(
-                create_prepare(n, [FIRST], floor=floor, supersedes=range(n - 400, n))
-                for n in numbers
-            )
-        )
-        assert len(site.dataset.attempts) <= 1000 + len(numbers)
+    for start in range(10_000, 14_000, 200):
+        site.send_calls(messages.Abort(DATASET, tuple(range(start, start + 200))))
+        assert len(site.dataset.attempts) <= 1000 + 200
     assert get_refusal(site, create_prepare(10**6, [FIRST], floor=10**6)) is None
     assert list(site.dataset.attempts) == [10**6]
 
@@ -382,11 +370,11 @@ def test_oversized_definitions_are_refused_before_decoding(site):
     assert refusal.detail.startswith("definitions exceed")
 
 
-def test_repeated_drop_notices_abort_each_attempt_once(site):
+def test_repeated_answers_abort_each_attempt_once(site):
     site.send_calls(create_prepare(1, [FIRST]))
-    log_length = len(site.log)
+    log_length, outcomes = len(site.log), (messages.AttemptOutcome(DATASET, 1, None),)
     for _ in range(100):
-        site.receive(messages.Acknowledgement(None, 0, {DATASET: 2}, 0, None, {DATASET: 2}))
+        site.receive(messages.Acknowledgement(None, 0, {}, 0, None, outcomes=outcomes))
     site.flush()
     assert (len(site.log) - log_length, site.get_account()) == (1, ("0", "0"))
 
@@ -401,10 +389,9 @@ def draw_hostile_call(random, prepares):
         random.choices(PROBE_QUERIES[:5], k=random.choice([1, 1, 2])),
         snapshots=("s0", "s0", random.choice(["s0", "s0", "invented"])),
         floor=random.choice([0] * 9 + [random.randrange(12)]),
-        supersedes=random.sample(range(12), random.choice([0, 0, 1, 3])),
     )
     if prepares and random.random() < 0.5:
-        call = replace(random.choice(prepares), attempt=attempt, supersedes=call.supersedes)
+        call = replace(random.choice(prepares), attempt=attempt)
     prepares.append(call)
     return call
 

@@ -67,7 +67,7 @@ def test_refusal_cannot_blame_another_site_or_invent_a_code(coordinator):
     request = start_attempt(coordinator)
     refusal = Refusal("invented", "x" * 8192, ("site-a",) * 10_000)
     send_answer(coordinator, request, Votes({request.attempt: refusal}))
-    send_answer(coordinator, request, Aborted((request.attempt,)))
+    send_answer(coordinator, request, Aborted())
     expected = Refusal("site_policy", f"{CHEATER}: " + "x" * 1000, (CHEATER,))
     assert get_outcome(coordinator, request) == RefusedRelease(
         expected, {}, (request.analyst,), request.dataset
@@ -112,7 +112,7 @@ def test_long_refusal_detail_keeps_the_checkpoint_decodable(coordinator):
 def test_claim_that_an_attempt_is_closed_ends_the_request_at_no_cost(coordinator):
     request = start_attempt(coordinator)
     send_answer(coordinator, request, Votes({request.attempt: Refusal(messages.ABORTED, "closed")}))
-    send_answer(coordinator, request, Aborted((request.attempt,)))
+    send_answer(coordinator, request, Aborted())
     refusal = get_outcome(coordinator, request).refusal
     assert (refusal.code, refusal.sites) == ("unavailable", (CHEATER,))
     assert coordinator.application.machine.state.last_attempt == request.attempt

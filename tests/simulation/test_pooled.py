@@ -101,15 +101,12 @@ def test_each_claimed_rotation_of_another_site_is_charged():
     assert get_refusal(site, create_call(snapshots=["s0", "s0", "s3"])).code == "budget_exceeded"
 
 
-def test_successor_inherits_neither_the_vote_nor_the_draw():
+def test_smaller_roster_cannot_reuse_the_draw():
     site = create_site(total="0.005")
     commit_attempt(site, first := create_call())
     roster = pin_roster(site, SITE_NAMES[:2])
-    successor = create_call(roster=roster, supersedes=[first.attempt])
-    assert get_refusal(site, successor).code == "budget_exceeded"
-    reuse = create_prepare(
-        next(_attempt_numbers), first.definitions, roster, supersedes=[first.attempt]
-    )
+    assert get_refusal(site, create_call(roster=roster)).code == "budget_exceeded"
+    reuse = create_prepare(next(_attempt_numbers), first.definitions, roster)
     assert "names snapshot" in get_refusal(site, reuse).detail
 
 
@@ -190,8 +187,8 @@ def test_restore_takes_no_opt_in_from_the_coordinator():
         assert restore_policy(local, remote) == Policy()
 
 
-def test_simulation_abandons_pooled_attempts_that_sites_have_committed():
+def test_simulation_collects_pooled_releases_that_a_drop_left_unpublished():
     counters, failures = run_seeds(range(30), "pooled_rosters")
     assert not failures, failures
     assert counters["pooled release published"] > 100
-    assert counters["release abandoned"] and counters["charge without a release"]
+    assert counters["release unpublished at a drop"] and counters["values collected"]

@@ -1,9 +1,8 @@
 """A site's rollback excuses only the refusals that it can have caused."""
 
 import pytest
-from tests.simulation.site_model import Change, SiteModel
 
-from tests.simulation.scheduler import Scheduler
+from tests.simulation.model.site import Change, SiteModel
 
 
 def add_changes(setting, *times_ms):
@@ -13,11 +12,10 @@ def add_changes(setting, *times_ms):
 
 def create_restored_site(*change_times_ms):
     """Return a site with a backup at 100 ms, a rollback at 200 ms and a restore at 300 ms."""
-    site = SiteModel(scheduler := Scheduler(), "rho", 0, None)
+    site = SiteModel(0, None)
     for setting in (site.total, site.snapshot):
         add_changes(setting, *change_times_ms)
-    scheduler.now_ms = 200
-    site.record_rollback(100)
+    site.record_rollback(100, 200)
     site.restored_ms = 300
     return site
 

@@ -1,63 +1,46 @@
-"""The checks of recovered releases and of schema versions accept only their stated cases."""
-
-from contextlib import nullcontext
-from types import SimpleNamespace
+"""The checks of an analyst's release accept only their stated cases."""
 
 import pytest
 from msgspec.structs import replace
-from tests.simulation.site_model import Change, SiteModel
 
-from tests.simulation.analysts import Analysts, Submission
-from tests.simulation.datasets import DatasetRun
-from tests.simulation.fixtures import DATASET, WARD_QUERIES, create_admit_command
-from tests.simulation.scheduler import Scheduler, Violation
-from tests.simulation.test_quota_model import SITE, create_model
-
-OTHER_SITE = "site-b"
-
-
-def create_two_site_model():
-    """Attempt 0 has both sites, and attempt 1 only `SITE`."""
-    model = create_model(scheduler := Scheduler())
-    model.sites[OTHER_SITE] = SiteModel(scheduler, "epsilon", 1, None)
-    model.attempts[0].snapshots[OTHER_SITE] = "s0"
-    return model
-
-
-def expect_violation(pattern, is_expected):
-    return pytest.raises(Violation, match=pattern) if is_expected else nullcontext()
+from tests.simulation.fixtures import (
+    PROBE_QUERIES,
+    WARD_QUERIES,
+    create_admit_command,
+    create_roster,
+)
+from tests.simulation.model import answers
+from tests.simulation.model.site import Change
+from tests.simulation.model.state import NetworkSnapshot, Release
+from tests.simulation.test_model import (
+    OTHER_SITE,
+    SITE,
+    add_attempt,
+    create_model,
+    expect_violation,
+)
 
 
-@pytest.mark.parametrize("missing_condition", [None, "conflict", "commit", "release", "gap"])
-def test_recovery_needs_a_conflicting_commit_only_where_a_site_has_no_other(missing_condition):
-    model = create_model(Scheduler())
-    earlier, recovered = model.attempts.values()
-    release_id = b"other" if missing_condition == "release" else earlier.call.release_id
-    recovered.call = replace(recovered.call, release_id=release_id)
-    if missing_condition != "conflict":
-        model.record_conflict(SITE, 0)
-    if missing_condition != "commit":
-        earlier.commit_times_ms[SITE] = 0
-    if missing_condition == "gap":
-        recovered.commit_times_ms[SITE] = 0
-    assert model.needs_conflicting_commit(recovered) == (missing_condition is None)
-
-
-@pytest.mark.parametrize("has_lost_time", [False, True])
-@pytest.mark.parametrize("has_dataset", [False, True])
-def test_lost_charge_needs_an_account_unless_the_site_asks_when_it_joins(
-    has_lost_time, has_dataset
-):
-    model = create_two_site_model()
-    attempt = model.attempts[0]
-    model.sites[OTHER_SITE].recorded_draws = attempt.get_draws(OTHER_SITE)
-    model.roll_back_site(SITE, 0)
-    model.sites[SITE].unrecoverable_draws = attempt.get_draws(SITE)
-    state = SimpleNamespace(has_lost_time=has_lost_time, datasets=[DATASET] * has_dataset)
-    machine = SimpleNamespace(state=state)
-    run = SimpleNamespace(name=DATASET, model=model, _get_site_machine=lambda name: machine)
-    with expect_violation("can spend the charge", has_dataset or not has_lost_time):
-        DatasetRun._check_lost_charges(run, attempt)
+@pytest.mark.parametrize(
+    ("snapshots", "version", "is_accepted"),
+    [
+        ({SITE: "s0", OTHER_SITE: "s0"}, 1, True),
+        ({SITE: "s0", OTHER_SITE: "s0"}, 3, True),  # The roster has returned.
+        ({SITE: "s0", OTHER_SITE: "s1"}, 1, False),
+        ({SITE: "s0"}, 2, False),
+    ],
+)
+def test_pinned_request_gets_exactly_the_pinned_snapshots(snapshots, version, is_accepted):
+    model = create_model()
+    model.sites[OTHER_SITE].schema_versions["s1"] = 1
+    attempt = add_attempt(model, "ana")
+    pin = NetworkSnapshot(b"pin", attempt.roster, attempt.snapshots)
+    network = NetworkSnapshot(b"other", create_roster(snapshots, version), snapshots)
+    model.log.releases[b"id"] = Release(attempt, b"", network)
+    command = create_admit_command("ana", PROBE_QUERIES[:1], pin.network_snapshot_id)
+    submission = answers.Submission(command, PROBE_QUERIES[:1], pin, 1, 0, 1, release_id=b"id")
+    with expect_violation("not on the pinned snapshot", not is_accepted):
+        answers.check_release(model, submission)
 
 
 @pytest.mark.parametrize("version", [1, 2])
@@ -78,8 +61,8 @@ def test_lost_charge_needs_an_account_unless_the_site_asks_when_it_joins(
 )
 def test_release_keeps_only_a_lost_or_replaced_version(history, expected_versions, version):
     """`OTHER_SITE` has published version 2, and the release's snapshots all have version 1."""
-    model, query = create_two_site_model(), WARD_QUERIES[1]
-    earlier, attempt = model.attempts.values()
+    model, query = create_model(), WARD_QUERIES[1]
+    earlier, attempt = add_attempt(model, "ben"), add_attempt(model, "cho", sites=[SITE])
     model.sites[OTHER_SITE].schema_versions["s1"] = 2
     model.sites[OTHER_SITE].snapshot.changes.append(Change("s1", 0))
     model.sites[OTHER_SITE].is_rolled_back = "rollback" in history
@@ -95,7 +78,7 @@ def test_release_keeps_only_a_lost_or_replaced_version(history, expected_version
     definition = query.definition if version == 2 else query.first_definition
     attempt.call = replace(attempt.call, definitions=(definition,))
     command = create_admit_command("ana", [query], None, "key" if "key" in history else None)
-    analysts = Analysts.__new__(Analysts)
-    analysts._model = model
     with expect_violation("got another release", version not in expected_versions):
-        analysts._check_definitions(Submission(command, [query], 1, 0, 2), attempt)
+        answers._check_definitions(
+            model, answers.Submission(command, [query], None, 1, 0, 2), attempt
+        )

@@ -11,19 +11,14 @@ from stickystats.coordinator.commit import links, publisher
 from stickystats.coordinator.commit.scheduling import batching, followers
 from stickystats.protocol import packing
 from stickystats.query.canonical.form_version import CURRENT_FORM_VERSION
-from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.statistics import weight
 from stickystats.site.commit import replies
-from stickystats.site.commit.participant import Participant
-from stickystats.site.state import commands
-from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.recovery.restore import Restoration
 from tests.simulation import analysts
 from tests.simulation.analysts import Analysts
-from tests.simulation.direct import create_prepare
-from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES, WORKLOAD_QUERIES
+from tests.simulation.fixtures import PROBE_QUERIES, WORKLOAD_QUERIES
 from tests.simulation.injected_bugs import INJECTED_BUGS
-from tests.simulation.model import AttemptModel, Model
+from tests.simulation.model import refusals
 from tests.simulation.profile import FAULT_NAMES, PRESETS
 from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
 from tests.simulation.scheduler import wait_until
@@ -49,7 +44,9 @@ EXPECTED_COVERAGE = {
     "reply sent by a follower",
     "reply: Postponed",
     "attempt numbers skipped",
-    "attempt superseded",
+    "charged refusal: roster_changed",
+    "offered request answered",
+    "question answered with a decision",
     "boot from checkpoint",
     "boot interrupted",
     "boot trusted",
@@ -74,22 +71,21 @@ EXPECTED_COVERAGE = {
     "release of visits",
     "release pinned",
     "release read again",
-    "release redirected",
+    "release unpublished at a drop",
     "request abandoned",
     "request sent again",
     "request withdrawn by a drop",
     "request withdrawn by an epoch",
     "request shared an attempt",
     "request waiting",
-    "settlement requested",
     "source host suspended",
     "state transfer",
     "store erased",
     "store fetched",
     "store repair: pending",
     "total refused",
-    "transitional roster used",
     "unsynced write lost",
+    "values collected",
 }
 REPLAY_SCRIPT = """
 from tests.simulation.test_simulation import get_message_digests
@@ -114,10 +110,10 @@ def test_swarm_keeps_every_promise_with_mixed_schema_versions():
 
 
 def test_swarm_repairs_charges_after_a_rollback_of_the_coordinator(monkeypatch):
-    """A lost release is recovered with its charges. Only a refused one leaves charges alone."""
+    """A cheating coordinator's commit has no record, so it charges only its reporter."""
     assert run_passing_seeds(range(60), "coordinator_restores")["release recovered"]
     monkeypatch.setitem(PRESETS["coordinator_restores"], "conflict_rate", 0.5)
-    assert run_passing_seeds(range(60), "coordinator_restores")["charge without a release"]
+    assert run_passing_seeds(range(60), "coordinator_restores")["record charged to its reporters"]
 
 
 def test_no_quota_is_overspent_between_a_rollback_and_its_repair():
@@ -127,7 +123,7 @@ def test_no_quota_is_overspent_between_a_rollback_and_its_repair():
 
 def test_forged_reports_change_nothing():
     counters = run_passing_seeds(range(100, 150), "forgeries")
-    assert {"position forged", "commit proof forged", "payer forged"} <= counters.keys()
+    assert {"position forged", "decision forged"} <= counters.keys()
 
 
 @pytest.mark.parametrize(
@@ -140,9 +136,9 @@ def test_forged_reports_change_nothing():
 )
 def test_two_rollbacks_and_a_drop_keep_every_promise(preset, groups):
     counters = run_passing_seeds(range(60), preset)
-    assert {f"rolled back: {groups}", "drop held", "release abandoned"} <= counters.keys()
+    assert {f"rolled back: {groups}", "release unpublished at a drop"} <= counters.keys()
     if "coordinator" in groups:
-        assert {"commit proved", "message of a lost log delivered"} <= counters.keys()
+        assert {"decision copied", "message of a lost log delivered"} <= counters.keys()
 
 
 @pytest.mark.parametrize("sites_per_slice", [1, followers.SITES_PER_SLICE])
@@ -234,74 +230,9 @@ def test_budget_probe_detects_a_wrong_refusal_that_precedes_a_competing_charge(
     run_passing_seeds(range(6), "rollback")
     _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
     assert any("refused without cause" in failure.message for failure in failures)
-    monkeypatch.setattr(Analysts, "_check_refusal", lambda self, submission: None)
+    monkeypatch.setattr(refusals, "check_refusal", lambda *arguments: None)
     _, failures = run_seeds(range(6), "rollback", "blocked_request_refused")
     assert any("requests fit, but these failed" in failure.message for failure in failures)
-
-
-def test_restore_reports_a_charge_that_a_deposed_leader_made_after_the_rollback(monkeypatch):
-    """The site logs that leader's prepare and commit just before it notices its rollback."""
-    query, propose, injected_sites = SCALED_QUERIES[0], Participant._propose, set()
-    close_attempt, closed_numbers = Model._close_attempt, set()
-    stale_attempt = AttemptModel(create_prepare(0, [query]), {}, 0, None, may_cost_no_quota=True)
-
-    def record_closed_attempt(self, number):
-        closed_numbers.add(number)
-        for site in self.sites.values():  # The injected commit is in no message.
-            site.decided_attempts["s0", query.definition] = [stale_attempt]
-        return close_attempt(self, number)
-
-    def propose_after_stale_commit(self, entry):
-        dataset, name = self.machine.state.datasets.get(DATASET), self.machine.name
-        number = max(closed_numbers, default=0)  # The coordinator issued and closed this attempt.
-        is_lost = dataset is not None and number > dataset.get_last_attempt()
-        if isinstance(entry, commands.CheckPosition) and is_lost and name not in injected_sites:
-            injected_sites.add(name)
-            draw_id = get_draw_id(dataset.lineage, "s0", get_statistic_id(query.definition))
-            cost = f"{query.get_cost(dataset.unit):f}"
-            draws = (commands.RequestedDraw(draw_id, query.definition, cost, (), bytes(8)),)
-            header = (entry.time_ms, DATASET, number)
-            request = (0, bytes(32), "ana", "", (), *dataset.roster_versions, "s0", draws)
-            for item in (
-                commands.PrepareAttempt(*header, *request),
-                commands.CommitAttempt(*header),
-            ):
-                propose(self, commands.AttemptBatch(entry.time_ms, b"", (item,)))
-        propose(self, entry)
-
-    def record_commit(self, dataset, entry, commit=Ledger.commit):
-        """The site can vote no on the injected prepare."""
-        commit(self, dataset, entry)
-        attempt = dataset.attempts.get(entry.attempt)
-        if attempt and (attempt.release_id, attempt.state) == (bytes(32), "committed"):
-            committed_numbers.add(entry.attempt)
-
-    committed_numbers = set()
-    monkeypatch.setattr(Ledger, "commit", record_commit)
-    monkeypatch.setattr(Participant, "_propose", propose_after_stale_commit)
-    monkeypatch.setattr(Model, "_close_attempt", record_closed_attempt)
-    injection_count = 0
-    for seed in range(MAX_SEARCHED_SEEDS):
-        injected_sites.clear()
-        closed_numbers.clear()
-        committed_numbers.clear()
-        counters = run_passing_seeds([seed], "rollback")
-        assert counters["charge without a release"] == len(committed_numbers)
-        if (injection_count := injection_count + len(committed_numbers)) == 6:
-            break
-    assert injection_count == 6
-
-
-def test_saved_release_is_not_refused_after_a_site_is_rolled_back_and_dropped():
-    run_passing_seeds([40027974])
-
-
-def test_decision_that_both_sides_lost_does_not_select_the_payer():
-    run_passing_seeds([6500195, 7102517], "coordinator_and_site")
-
-
-def test_site_asks_again_for_an_account_that_its_rollback_lost():
-    run_passing_seeds([7000397], "coordinator_and_site_drops")
 
 
 def test_second_account_for_one_rollback_is_detected(monkeypatch):
@@ -321,21 +252,13 @@ def test_two_replicas_do_not_depose_each_other_in_every_term():
     run_passing_seeds([40078185])
 
 
-def test_repair_assembles_a_release_that_each_site_committed_under_another_attempt():
-    run_passing_seeds([7401882], "coordinator_twice")
-
-
-def test_later_commit_names_the_payer_of_a_draw_that_a_conflicting_commit_charged():
-    run_passing_seeds([7407227], "coordinator_and_site_drops")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-last-seeds.md")
 @pytest.mark.parametrize(
     ("seed", "preset"),
     [
         (83004843, "two_sites_pooled_drops"),
         (83035912, "swarm"),
+        (83039590, "outages_with_rollback"),
     ],
 )
-def test_seed_of_an_open_bug_keeps_every_promise(seed, preset):
+def test_seed_that_failed_before_decisions_were_final_keeps_every_promise(seed, preset):
     run_passing_seeds([seed], preset)

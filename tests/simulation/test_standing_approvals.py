@@ -32,7 +32,3 @@ def test_injected_bug_is_detected(monkeypatch, target, name, replacement, expect
     seeds = range(MAX_SEARCHED_SEEDS)
     failures = (item for seed in seeds for item in run_seeds([seed], "pooled_outages")[1])
     assert any(expected_message in failure.message for failure in failures)
-
-
-def test_repair_publishes_an_abandoned_release_beside_its_repeat():
-    run_passing_seeds([7201134], "outages_with_rollback")

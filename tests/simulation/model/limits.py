@@ -32,10 +32,15 @@ def is_withheld(model, release_id):
     return any(attempt.conflict_sites for attempt in model.list_attempts(release_id))
 
 
+def _may_have_lost_commit(model, name, attempt):
+    is_in_backup = attempt.commit_times_ms.get(name, inf) < model.sites[name].backup_ms
+    return has_outdated_ledger(model, name, attempt) and not is_in_backup
+
+
 def has_retired_lost_values(model, attempt):
     """A site cannot draw its lost values again once its steward has retired their snapshot."""
     return any(
-        has_outdated_ledger(model, name, attempt)
+        _may_have_lost_commit(model, name, attempt)
         and any(change.value for change in model.sites[name].is_retired[snapshot].changes)
         for name, snapshot in attempt.snapshots.items()
     )
@@ -43,14 +48,12 @@ def has_retired_lost_values(model, attempt):
 
 def is_lost_by_both_sides(model, name, attempt):
     """A site's restore cannot get a decision that the coordinator has lost too."""
-    site = model.sites[name]
     is_lost_by_coordinator = any(
         attempt.number
         in rollback.lost_log.decisions.keys() - rollback.restored_log.decisions.keys()
         for rollback in model.rollbacks
     )
-    is_in_backup = attempt.commit_times_ms.get(name, inf) < site.backup_ms
-    return is_lost_by_coordinator and has_outdated_ledger(model, name, attempt) and not is_in_backup
+    return is_lost_by_coordinator and _may_have_lost_commit(model, name, attempt)
 
 
 def list_draws_lost_by_both_sides(model, name):
