@@ -247,9 +247,18 @@ class Faults:
                     group.save_models(),
                 )
             yield random.uniform(0, max_delay_ms)
+            if world.profile.rolls_back_at_commit:
+                yield from self._wait_for_commit()
             if not world.is_faulty or group.is_shut_down:
                 return
             yield from self._restore_group(group, backup)
+
+    def _wait_for_commit(self):
+        world, count = self._world, self._world.counters["commit sent"]
+        yield from wait_until(
+            lambda: world.counters["commit sent"] > count or not world.is_faulty, 5
+        )
+        yield self._random.uniform(0, world.profile.delay_ms)
 
     def _restore_group(self, group, backup):
         world, random = self._world, self._random

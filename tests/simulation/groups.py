@@ -199,9 +199,11 @@ class CoordinatorGroup(Group):
         message = messages.decode_coordinator_message(payload)
         self._observer.inspect_message(peer.group, message)
         body = isinstance(message, messages.Call) and self.world.call_bodies[message.call_id]
-        if self.on_commit and isinstance(body, messages.Commit):
+        if isinstance(body, messages.Commit):
+            self.world.counters["commit sent"] += 1
             callback, self.on_commit = self.on_commit, None
-            callback()
+            if callback:
+                callback()
 
     def save_models(self):
         return self._observer.save_models()

@@ -89,10 +89,8 @@ def check_total_against_charges_only(self, dataset, total):
         raise ValueError("the total is below the charges")
 
 
-def reserve_quota_in_first_holder_only(
-    self, request, demand, reserve=coordinator_ledger.Ledger.reserve
-):
-    reserve(self, request, demand._replace(uncharged=demand.unreserved))
+def check_quota_of_first_holder_only(self, request, demand, select_payer=Admission.select_payer):
+    return select_payer(self, request, demand._replace(uncharged=demand.unreserved))
 
 
 def apply_submission_again(self, entry, apply_submission=CoordinatorMachine._apply_submission):
@@ -255,11 +253,7 @@ INJECTED_BUGS = {
         "budgets", "P4", Administration, "_check_total", check_total_against_charges_only
     ),
     "quota_reserved_once": InjectedBug(
-        "quotas",
-        "P4",
-        coordinator_ledger.Ledger,
-        "reserve",
-        reserve_quota_in_first_holder_only,
+        "quotas", "P4: .* of the quota", Admission, "select_payer", check_quota_of_first_holder_only
     ),
     # A decision is final.
     "decision_charges_no_quota": InjectedBug(
@@ -294,7 +288,7 @@ INJECTED_BUGS = {
     ),
     # A site's restore.
     "lost_vote_not_recognized": InjectedBug(
-        "lost_votes", "P[27]", RestoredReleases, "has_lost_vote", ignore_call
+        "lost_votes", "P[27]", RestoredReleases, "has_lost_vote", lambda *arguments: False
     ),
     "restore_omits_open_decisions": InjectedBug(
         "restores_with_crashes",
@@ -332,7 +326,7 @@ INJECTED_BUGS = {
         charge_late_record_everywhere,
     ),
     "attempt_numbers_not_skipped": InjectedBug(
-        "incarnations", "P[47]", numbering, "get_max_reported_attempt", lambda time_ms: 0
+        "incarnations", "P[247]", numbering, "get_max_reported_attempt", lambda time_ms: 0
     ),
     "repair_charges_no_quota": InjectedBug(
         "coordinator_rollback",

@@ -75,6 +75,7 @@ class Profile:
     pooled_rate: float = 0  # The share of requests with pooled output, which needs `unit` rho.
     isolates_site_at_reboot: bool = False  # Of the coordinator, so that requests wait for it.
     forgery_rate: float = 0  # The probability that the first site also sends a forged report.
+    rolls_back_at_commit: bool = False  # Each rollback waits for a commit to be in progress.
     upgrades_replicas: bool = False
     has_events: bool = False
     cancellation_rate: float = 0
@@ -217,7 +218,11 @@ PRESETS = {
     "pooled": _POOLED,
     "pooled_policies": _PROTOCOL
     | _POOLED
-    | {"steward_action_names": ("rotate_snapshot",), "steward_interval_ms": 200},
+    | {
+        "steward_action_names": ("rotate_snapshot",),
+        "steward_interval_ms": 200,
+        "request_count": 60,
+    },
     "pooled_rosters": _PROTOCOL
     | _POOLED
     | {"roster_changes": ("replace", "drop", "return"), "request_count": 40, "query_count": 36},
@@ -344,10 +349,13 @@ PRESETS["outages_with_rollback"] = PRESETS["pooled_outages"] | {
 }
 PRESETS["outages_with_restore"] = PRESETS["pooled_outages"] | {"rollback_targets": ("site",)}
 PRESETS["lost_votes"] = PRESETS["restores_with_crashes"] | {
-    "fault_names": ("interrupt_commit", "crash_process"),
+    "fault_names": ("interrupt_commit",),
+    "fault_interval_ms": 800,
+    "rolls_back_at_commit": True,
     "query_count": 36,
-    "request_count": 40,
-    "steward_action_names": ("toggle_drift",),
+    "request_count": 60,
+    "scan_ms": 1,
+    "steward_action_names": ("rotate_snapshot",),
     "steward_interval_ms": 200,
     "forbids_smoker": False,
 }
@@ -418,6 +426,7 @@ _PARTIAL_COMMITS = _PROTOCOL | {
     "request_count": 40,
     "budget_count": 30,
     "quota_count": 12,
+    "rolls_back_at_commit": True,
 }
 _STEWARD_ACTIONS = {"steward_action_names": STEWARD_ACTION_NAMES, "steward_interval_ms": 400}
 PARTIAL_COMMIT_PRESETS = {

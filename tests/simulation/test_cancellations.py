@@ -18,6 +18,7 @@ def test_cancellations_keep_every_promise():
 
 def cancel_decided_release(self, command, cancel=Cancellations.cancel_release):
     if (request := self._state.requests.get(command.release_id)) and request.is_decided:
+        request.decision = None
         return self._withdraw_request(request, CANCELLED_REFUSAL)
     return cancel(self, command)
 
@@ -30,7 +31,7 @@ def cancel_every_requester(self, request, analysts, cancel=Cancellations._cancel
 @pytest.mark.parametrize(
     ("method_name", "replacement", "expected_message"),
     [
-        ("cancel_release", cancel_decided_release, "a cancellation aborted the decided"),
+        ("cancel_release", cancel_decided_release, "was refused: cancelled"),
         ("start_revocation_sweep", lambda self, analyst: None, "pays for a cancelled request"),
         ("_cancel_requesters", cancel_every_requester, "another analyst cancelled"),
     ],

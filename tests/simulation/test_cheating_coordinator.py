@@ -139,9 +139,9 @@ def test_release_cannot_be_sealed_under_the_smaller_roster_of_another(site):
 
 
 def test_one_batch_cannot_overspend(site):
-    calls = [create_prepare(number, [query]) for number, query in enumerate(PROBE_QUERIES)]
+    calls = [create_prepare(number, [query]) for number, query in enumerate(PROBE_QUERIES, 1)]
     log_length, votes = len(site.log), site.send_calls(join_calls(*calls))
-    assert [vote.attempt for vote in votes if vote.refusal is None] == [0, 1, 2]
+    assert [vote.attempt for vote in votes if vote.refusal is None] == [1, 2, 3]
     assert (len(site.log) - log_length, site.get_account()) == (1, ("0", "0.3"))
 
 
@@ -271,7 +271,9 @@ def test_abort_of_one_holder_does_not_free_a_shared_draw(site):
 
 
 def test_concurrent_prepares_cannot_overspend(site):
-    votes = site.send_calls(*(create_prepare(n, [query]) for n, query in enumerate(PROBE_QUERIES)))
+    votes = site.send_calls(
+        *(create_prepare(n, [query]) for n, query in enumerate(PROBE_QUERIES, 1))
+    )
     assert sum(vote.refusal is None for vote in votes) == 3
     replies = site.send_calls(*(Commit(DATASET, vote.attempt) for vote in votes))
     assert sum(isinstance(reply, Committed) for reply in replies) == 3

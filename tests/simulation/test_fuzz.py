@@ -35,7 +35,6 @@ PREPARES = st.builds(
     DEFINITION_LISTS | st.lists(DEFINITIONS, min_size=1, max_size=2),
     snapshots=st.none() | st.lists(st.just("s0") | st.text(max_size=300), max_size=4),
     floor=st.integers(0, 12),
-    supersedes=st.lists(st.integers(0, 12), max_size=3),
 )
 COMMON_VALUES = {
     "dataset": st.just(DATASET),

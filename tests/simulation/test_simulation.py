@@ -24,8 +24,8 @@ from tests.simulation.runner import PACKED_WORKLOAD, find_detection, run_seeds
 from tests.simulation.scheduler import wait_until
 from tests.simulation.simulation import Simulation
 
-# The rarest injected bug shows in about one seed of 23, so a change of timing rarely hides it.
-MAX_SEARCHED_SEEDS = 150
+# The rarest injected bug shows in about one seed of 30, so a change of timing rarely hides it.
+MAX_SEARCHED_SEEDS = 400
 EXPECTED_COVERAGE = {
     *(f"fault: {name}" for name in FAULT_NAMES),
     *(f"reply: {name}" for name in ("Vote", "Committed", "Aborted", "NotPrepared", "Failure")),

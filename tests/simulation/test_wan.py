@@ -5,7 +5,6 @@ from dataclasses import replace
 from random import Random
 
 import pytest
-from tests.simulation.site_model import Change
 
 from stickystats.coordinator.commit import driver, replica_replies
 from stickystats.coordinator.commit.assembly import assignment as assembly
@@ -21,6 +20,7 @@ from tests.simulation import wan
 from tests.simulation.direct import COORDINATOR_PEER, DirectGroup
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SCALED_QUERIES
 from tests.simulation.groups import CoordinatorGroup, SiteGroup
+from tests.simulation.model.site import Change
 from tests.simulation.wan import ROUND_TRIP_MS, WanSimulation
 
 HEALTHY_WAIT_MS = 2 * ROUND_TRIP_MS + 25  # Four replicated writes, and the assembly.
