@@ -34,6 +34,9 @@ class SiteObserver:
         for model in self._models.values():
             site = model.sites[self._name]
             site.record_rollback(backup_ms, model.now_ms)
+            site.saved_draws = {
+                model.draws[key] for key, draw in draws if draw.dataset == model.name
+            }
             site.charged_draws = {
                 model.draws[draw_id]
                 for draw_id, draw in draws

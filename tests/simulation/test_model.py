@@ -1,4 +1,4 @@
-"""The model names exactly one payer per draw, and each of its limits needs all of its conditions."""
+"""The model names exactly one payer per draw, and each limit needs all of its conditions."""
 
 from collections import Counter
 from contextlib import nullcontext
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from stickystats.protocol.messages import DecisionRecord, Policy
 from tests.simulation.direct import create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
-from tests.simulation.model import charges, coordinator_rollback, outcomes
+from tests.simulation.model import charges, coordinator_rollback, outcomes, votes
 from tests.simulation.model.site import Change, SiteModel
 from tests.simulation.model.state import Model
 from tests.simulation.scheduler import Scheduler, Violation
@@ -60,6 +60,15 @@ def charge_site(model, name):
 
 def get_spending(model):
     return [model.get_spending(analyst) / QUERY.epsilon for analyst in ("ben", "cho")]
+
+
+def test_yes_vote_needs_saved_draws():
+    model = create_model()
+    attempt = add_attempt(model, "ben")
+    with expect_violation("before it saved the draws"):
+        votes.record_vote(model, SITE, attempt, None)
+    charges.record_site_draw(model, SITE, *model.draws, is_charged=False)
+    votes.record_vote(model, SITE, attempt, None)
 
 
 def test_first_decision_pays_even_if_a_drop_leaves_it_unpublished():

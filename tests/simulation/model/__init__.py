@@ -1,4 +1,4 @@
-"""An independent model of the promises. It shares no budget, quota or policy logic with the product.
+"""A model of the promises. It shares no budget, quota or policy logic with the product.
 
 The observers translate messages and committed log entries into calls of these checks:
 

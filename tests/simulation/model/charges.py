@@ -26,19 +26,21 @@ def record_decision(model, number, sort_key):
         _check_budget_of_decision(model, name, attempt)
     attempt.decided_ms = model.now_ms
     apply_decision(model, attempt)
-    if (quota := model.quotas.get(payer)) is not None:
-        spending = model.get_spending(payer)
-        require(spending <= quota, f"P4: {payer} spent {spending} of the quota {quota}")
 
 
 def apply_decision(model, attempt):
     """The first decision that needs a draw at a site names its payer."""
+    payer = attempt.call.analyst
+    earlier_spending, quota = model.get_spending(payer), model.quotas.get(payer)
     model.log.decisions[attempt.number] = attempt
     for name in attempt.snapshots:
         for draw in attempt.get_draws(name):
             model.counters["draw shared"] += (name, draw) in model.log.payers
             model.counters["draw restricted"] += draw[1] not in attempt.call.definitions
-            model.log.payers.setdefault((name, draw), attempt.call.analyst)
+            model.log.payers.setdefault((name, draw), payer)
+    spending = model.get_spending(payer)
+    is_within_quota = quota is None or spending <= max(quota, earlier_spending)
+    require(is_within_quota, f"P4: {payer} spent {spending} of the quota {quota}")
 
 
 def _check_budget_of_decision(model, name, attempt):
@@ -78,6 +80,7 @@ def check_coordinator_ledger(model, state):
 def record_site_draw(model, name, draw_id, is_charged):
     """The site's log has written the record of a draw."""
     site, draw = model.sites[name], model.draws.get(draw_id)
+    site.saved_draws.add(draw)
     if not is_charged:
         return require(draw not in site.charged_draws, f"P4: {name} refunded a charge")
     if draw not in site.charged_draws:
@@ -94,9 +97,9 @@ def check_site_ledger(model, name, dataset):
     site = model.sites[name]
     charged, expected = convert_amount(dataset.charged), model.get_cost(site.charged_draws)
     require(charged == expected, f"P4: {name} charged {charged} for draws that cost {expected}")
-    if not site.is_rolled_back:  # Otherwise `_check_budget_of_decision` bounds its charges.
-        total = max(site.total.get_possible_values(model.now_ms))
-        require(charged <= total, f"P4: {name} charged {charged}, above its total {total}")
+    # Before a restore, the steward can set a total below the lost charges.
+    total = max(site.total.get_possible_values(0 if site.is_rolled_back else model.now_ms))
+    require(charged <= total, f"P4: {name} charged {charged}, above its total {total}")
 
 
 def check_attempt_states(model, name, attempts):

@@ -62,7 +62,8 @@ class SiteModel:
         self.is_retired = defaultdict(lambda: Setting(False))
         self.yes_vote_intervals_ms = []  # From the start of an attempt to the site's first yes.
         self.requested_draws = set()  # Of the attempts that were sent to the site.
-        self.charged_draws = set()  # In the site's current log.
+        self.saved_draws = set()  # In the site's current log.
+        self.charged_draws = set()  # Likewise.
         self.charge_times_ms = {}  # By draw: when any log of the site last charged it.
         self.final_states = {}  # By attempt number, in the site's current log.
         self.opened_draws = set()  # Every site of their release has sent its sealed reply.

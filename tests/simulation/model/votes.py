@@ -19,6 +19,8 @@ def record_vote(model, name, attempt, refusal):
     if refusal is not None:
         return attempt.no_sites.add(name)
     site = model.sites[name]
+    is_saved = attempt.get_draws(name) <= site.saved_draws
+    require(is_saved, f"P2: {name} voted yes on attempt {attempt.number} before it saved the draws")
     if name not in attempt.yes_times_ms:
         site.yes_vote_intervals_ms.append((attempt.started_ms, model.now_ms))
         if not limits.has_outdated_ledger(model, name, attempt):
