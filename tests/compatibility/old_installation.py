@@ -1,20 +1,21 @@
 """Checks the disks and the backups of an earlier installation that has a request pending.
 
-    python -m tests.compatibility.old_installation OLD_EXECUTABLE...
+    python -m tests.compatibility.old_installation OLD_PYTHON...
 
-Each executable is the `stickystats` of a released version. That version then finishes the pending
+Each interpreter has a released version installed. That version then finishes the pending
 request, and this one must give the same documents and charges, from the disks and from the backups.
 """
 
 import shutil
-import subprocess
 import sys
 import tempfile
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from tests.support import ages
 from tests.support.network import Network, run_command
+from tests.support.released_build import run_released_command
 
 SITE_COUNT, DATASET = 2, "people"
 GROUPS = ("site-02", "site-01", "coordinator")
@@ -30,12 +31,9 @@ def request_documents(network):
     return [item.body for item in responses], {site: budgets[site]["charged"] for site in budgets}
 
 
-def check_installation(executable, root):
+def check_installation(run_old, root):
     directory, passphrase = root / "cluster", ("--passphrase-file", root / "passphrase")
     passphrase[1].write_text("correct horse battery staple")
-
-    def run_old(*arguments):
-        subprocess.run([executable, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
     def check_answers(restored_sites=()):
         with closing(Network(directory, SITE_COUNT, DATASET)) as network:
@@ -81,12 +79,15 @@ def check_installation(executable, root):
     for group in GROUPS:
         shutil.rmtree(directory / group)
         backup = root / f"{group}.backup"
+        run_command("backup", "verify", backup, *passphrase)
         run_command("backup", "restore", backup, directory / group, *passphrase, "--yes")
     check_answers(GROUPS[:-1])
 
 
 if __name__ == "__main__":
-    for old_executable in sys.argv[1:]:
+    for interpreter in sys.argv[1:]:
         with tempfile.TemporaryDirectory() as temporary_directory:
-            check_installation(old_executable, Path(temporary_directory))
-        print(f"{old_executable}: equal documents and charges", flush=True)
+            check_installation(
+                partial(run_released_command, interpreter), Path(temporary_directory)
+            )
+        print(f"{interpreter}: equal documents and charges", flush=True)

@@ -40,7 +40,8 @@ def test_attempts_in_every_phase_are_published_and_charged_once():
     assert len(requests) == len(SITE_COUNTS)
     assert list(coordinator.sites["site-a"].dataset.attempts) == numbers[1:]
 
-    coordinator.exchange_messages(1000)
+    for _ in range(2):  # An attempt that a site has not prepared is retried after a delay.
+        coordinator.exchange_messages(1000)
     for request in requests:
         stored = machine.archive.get_document(machine.get_release(request.release_id))
         verify_document(expand_document(stored), ROSTER)

@@ -3,6 +3,7 @@
 import msgspec
 
 from stickystats.coordinator.recovery.machine import RecoveryMachine
+from stickystats.coordinator.state.commands import Publish, Refuse
 from stickystats.migrations.checkpoints import read_coordinator_state
 from stickystats.migrations.coordinator import commands as frozen_commands
 from stickystats.migrations.protocol import messages as frozen_messages
@@ -17,7 +18,8 @@ def freeze_value(value):
         frozen_type = getattr(frozen_commands, name, None) or getattr(frozen_messages, name)
         names = set(frozen_type.__struct_fields__).intersection(value.__struct_fields__)
         names.discard("protocol_version")
-        return frozen_type(**{name: freeze_value(getattr(value, name)) for name in names})
+        fields = {name: freeze_value(getattr(value, name)) for name in names}
+        return frozen_type(**fields | ({"charged_sites": ()} if isinstance(value, Refuse) else {}))
     if isinstance(value, dict):
         return {key: freeze_value(item) for key, item in value.items()}
     return type(value)(map(freeze_value, value)) if type(value) in (tuple, list) else value
@@ -63,6 +65,16 @@ class FrozenLog(CoordinatorLog):
             return self.confirm_epoch()
         for site in list(self.machine.state.outdated_sites):
             self.apply_entry(frozen_commands.ConfirmView(self.machine.state.rollback_id, site, 0))
+
+    def update_view(self, site, **changes):
+        if self.is_frozen and "roster_ids" in changes:  # A steward approves transitional ones too.
+            changes["roster_ids"] += tuple(self.dataset.transitional_roster_ids.values())
+        super().update_view(site, **changes)
+
+    def publish_release(self, release_id):
+        if not self.is_frozen:
+            return super().publish_release(release_id)
+        self.apply_entry(Publish(release_id, self.requests[release_id].attempt, {}, b"x"))
 
     def get_api_machine(self):
         if not self.is_frozen:

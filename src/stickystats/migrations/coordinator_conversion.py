@@ -4,13 +4,19 @@ from msgspec.structs import replace
 
 from stickystats.consensus.interface import Group
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.state.model import CoordinatorState
+from stickystats.coordinator.state.machine import CoordinatorMachine
+from stickystats.coordinator.state.model import CoordinatorState, Sweep
 from stickystats.migrations.coordinator import commands, model
 from stickystats.migrations.coordinator.admission.saved_release_lookup import index_legacy_releases
 from stickystats.migrations.coordinator.numbering import create_incarnation_entry
 from stickystats.migrations.coordinator.recovery.machine import RecoveryMachine
 from stickystats.migrations.coordinator.recovery.suspension import record_rollback
 from stickystats.migrations.coordinator.registry.sites import await_invited_sites
+from stickystats.migrations.decided_attempts import (
+    charge_decided_attempts,
+    create_decision,
+    store_decisions,
+)
 from stickystats.migrations.entry import Migrate
 from stickystats.migrations.fields import convert_struct
 from stickystats.migrations.protocol.state_format import (
@@ -18,6 +24,7 @@ from stickystats.migrations.protocol.state_format import (
     decode_state,
     encode_state,
 )
+from stickystats.protocol import state_format
 
 INDEX_STEPS_PER_ENTRY = 8  # Of 64 saved releases each.
 
@@ -30,22 +37,33 @@ REMOVED_FIELDS = {
         "last_cold_start_attempt",
         "unrecovered_charges",
         "min_unrecovered_charges",
+        "reopened_attempts",
     ),
+    "Dataset": (
+        "is_draining",
+        "is_settling",
+        "successor_roster_ids",
+        "supersession_sweep",
+        "transitional_roster_ids",
+    ),
+    "Delivery": ("has_lost_commit", "successor_id"),
+    "RecordedVotes": ("earlier_payers",),
+    "Site": ("unsettled_attempts", "unsettled_payers", "void_attempts"),
     "ColdStart": ("skipped_ranges",),
     "QuotaAccount": ("deferred_charges",),
     "QuotaReservation": ("is_per_site",),
-    "Request": ("legacy",),
+    "Request": ("is_decided", "legacy", "supersedes"),
     "Requester": ("rollback_id",),
     "Rollback": ("changed_rosters",),
 }
 
 
 class _NoObserver:
-    def on_reserved(self, request: model.Request) -> None: ...
+    def on_reserved(self, request: object) -> None: ...
 
-    def on_withdrawn(self, request: model.Request) -> None: ...
+    def on_withdrawn(self, request: object) -> None: ...
 
-    def on_closed(self, request: model.Request) -> None: ...
+    def on_closed(self, request: object) -> None: ...
 
 
 class FrozenCoordinator:
@@ -80,12 +98,28 @@ class FrozenCoordinator:
             _group_idempotency_keys(machine, request)
             _reserve_quota_per_site(machine, request)
         _restart_revocation_sweeps(machine)
-        return convert_struct(state, CoordinatorState, REMOVED_FIELDS)
+        ended_attempts = charge_decided_attempts(machine)
+        encoded = state_format.encode_state(_convert_state(state))
+        active_machine = CoordinatorMachine(self._group.records, encoded, _NoObserver())
+        store_decisions(active_machine, ended_attempts)
+        return active_machine.state
+
+
+def _convert_state(frozen: model.CoordinatorState) -> CoordinatorState:
+    state = convert_struct(frozen, CoordinatorState, REMOVED_FIELDS)
+    for name, dataset in state.datasets.items():
+        dataset.needs_retry = True  # The charges can rule out a waiting request, or make it free.
+        if frozen.datasets[name].supersession_sweep is not None:
+            dataset.drop_sweep = Sweep(0, state.last_request_sequence)
+    for release_id, request in state.requests.items():
+        frozen_request = frozen.requests[release_id]
+        request.votes.signatures = frozen_request.votes.signatures.get(request.attempt, b"")
+        request.decision = create_decision(request) if frozen_request.is_decided else None
+    return state
 
 
 def read_state(encoded: bytes) -> CoordinatorState:
-    state = decode_state(encoded, model.CoordinatorState)
-    return convert_struct(state, CoordinatorState, REMOVED_FIELDS)
+    return _convert_state(decode_state(encoded, model.CoordinatorState))
 
 
 def mark_frozen_state(encoded: bytes) -> bytes:

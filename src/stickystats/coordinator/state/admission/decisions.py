@@ -82,7 +82,7 @@ class Decisions:
             request.network_snapshot_id,
             request.restrictions,
             request.analyst,
-            self._list_contexts(request),
+            self.list_contexts(request),
         )
         state.datasets[request.dataset].needs_retry = True
 
@@ -112,7 +112,7 @@ class Decisions:
             return None  # Its own calls end it.
         return AttemptOutcome(name, attempt, self.find_decision(attempt, question.release_id))
 
-    def _list_contexts(self, request: Request) -> Contexts:
+    def list_contexts(self, request: Request) -> Contexts:
         """Return what a repair could not derive from the sites' snapshots and rosters."""
         archive, schemas = self._archive, self._state.datasets[request.dataset].schemas
         has_older_pin = request.form.inherited_schema_version
