@@ -34,6 +34,7 @@ class RandomHistory:
             snapshots={"s1": Snapshot(None, 1, b"", b"")},
         )
         self.state, self.records = SiteState(datasets={"patients": dataset}), MemoryRecords()
+        self.committed_ids = set()
         self.restart_ledger()
 
     def restart_ledger(self):
@@ -48,24 +49,23 @@ class RandomHistory:
         dataset.drifted_hosts = ["host"] if random.random() < 0.05 else []
         dataset.snapshots["s1"].is_retired = random.random() < 0.05
         number = max(1, dataset.floor + random.randrange(-1, 8))
+        if (unresolved := dataset.list_unresolved_attempts(0)) and random.random() < 0.3:
+            number = random.choice(unresolved)
         header = self.state.time_ms, "patients", number
-        match random.randrange(12 if has_rollbacks else 10):
+        match random.randrange(11 if has_rollbacks else 10):
             case 0 | 1 | 2:
+                if dataset.is_prepared(number):  # Below the floor, the commit forgets it.
+                    self.committed_ids.update(dataset.attempts[number].draw_ids)
                 ledger.commit(dataset, commands.CommitAttempt(*header))
             case 3:
-                ledger.abort(commands.AbortAttempt(*header, random.choice([None, False, True])))
+                ledger.abort(
+                    dataset, commands.AbortAttempt(*header, dataset.floor + random.randrange(2))
+                )
             case 4:
                 self.restart_ledger()
             case 10:
-                definition = self._choose_definitions()[0]
-                ledger.doubts.restore_charge(
-                    "patients", DRAW_IDS[definition], "s1", COSTS[definition]
-                )
-            case 11:
-                definitions = self._choose_definitions()
-                charges = tuple(commands.RestoredCharge(item, COSTS[item]) for item in definitions)
-                attempt = commands.RestoreCharges("patients", "s1", charges)
-                ledger.doubts.restore_open_attempts({number: attempt})
+                for item in self._choose_definitions():
+                    ledger.restore_charge("patients", DRAW_IDS[item], "s1", COSTS[item], 0)
             case _:
                 ledger.prepare(dataset, self._create_prepare(header))
 
@@ -75,12 +75,7 @@ class RandomHistory:
 
     def _create_prepare(self, header):
         random, dataset = self.random, self.dataset
-        numbers = [*dataset.attempts, *dataset.in_doubt_draws]
-        supersedes = tuple(number for number in numbers if random.random() < 0.1)
         definitions = self._choose_definitions()
-        if supersedes and (predecessor := dataset.attempts.get(supersedes[0])):
-            definitions_by_id = {draw_id: item for item, draw_id in DRAW_IDS.items()}
-            definitions = list(map(definitions_by_id.get, predecessor.draw_ids)) or definitions
         draws = tuple(
             commands.RequestedDraw(DRAW_IDS[item], item, COSTS[item], (), random.randbytes(8))
             for item in definitions
@@ -91,7 +86,6 @@ class RandomHistory:
             release_id=random.randbytes(32),
             analyst="analyst",
             purpose="",
-            supersedes=supersedes,
             roster_id=ROSTER_ID if random.random() < 0.95 else b"",
             snapshot="s1",
             draws=draws,
@@ -110,7 +104,8 @@ def test_totals_match_the_draws_and_neither_charges_nor_values_change(seed, has_
     for _ in range(ENTRY_COUNT):
         history.apply_entry(has_rollbacks)
         dataset, draws, totals = history.dataset, history.read_draws(), Counter()
-        held_ids = set().union(*dataset.in_doubt_draws.values())
+        held_ids = set()
+        charged_ids |= history.committed_ids
         for attempt in dataset.attempts.values():
             if attempt.state != "aborted":
                 (held_ids if attempt.state == "prepared" else charged_ids).update(attempt.draw_ids)

@@ -8,11 +8,11 @@ from typer.testing import CliRunner
 
 from stickystats.cli.steward.site import app as site_app
 from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
-from stickystats.coordinator.state.archive import Redirect, Saved
+from stickystats.coordinator.state.archive import Redirect, Saved, Unpublished
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import Request
 from stickystats.privacy.amounts import format_amount
-from stickystats.protocol.messages import Policy, encode
+from stickystats.protocol.messages import Policy, ReleaseOrigin, encode
 from stickystats.protocol.state_format import encode_state
 from stickystats.site.commit.sources.store_copies import list_store_keys
 from stickystats.site.server.steward.audit_server import GetAuditHead
@@ -339,8 +339,11 @@ def test_lost_yes_vote_overrides_a_no_that_a_delayed_prepare_got(coordinator, si
 
 def restore_open_attempt(site, number, query):
     charges = (commands.RestoredCharge(query.definition, "0.1"),)
-    attempts = {number: commands.RestoreCharges(DATASET, "s0", charges)}
-    site.submit(commands.Resume(site.application.machine.audit.get_position(), {}, attempts))
+    origin = ReleaseOrigin(create_prepare(number, [query]).release_id, number)
+    site.submit(
+        commands.RestoreReleases((commands.RestoreCharges(DATASET, "s0", charges, origin),))
+    )
+    site.submit(commands.Resume(site.application.machine.audit.get_position(), {}))
 
 
 @pytest.mark.parametrize("has_values", [False, True])
@@ -356,22 +359,21 @@ def test_invented_open_attempt_does_not_exceed_the_total(has_values):
 
 
 @pytest.mark.parametrize("steward_total", ["0", "0.05"])
-def test_refund_lowers_a_total_that_the_restore_raised(coordinator, site, steward_total):
+def test_total_that_the_restore_raised_buys_nothing_more(coordinator, site, steward_total):
     """The steward lowers the total between the rollback and the restore of a decided attempt."""
-    vote_and_roll_back(coordinator, site)
+    release_id = vote_and_roll_back(coordinator, site)
     run_network(coordinator, silent_site=SITE)
     site.submit(commands.SetBudget(DATASET, "epsilon", steward_total))
     restore_site(coordinator, site, silent_site=OTHER_SITE)
-    [number] = site.dataset.in_doubt_draws
-    assert site.dataset.get_budget()["total"] == "0.1"
-    site.send_calls(Abort(DATASET, number, keeps_charge=False))
-    assert site.get_account() == ("0", "0")
-    assert site.dataset.get_budget()["total"] == steward_total
+    number = coordinator.application.machine.state.requests[release_id].attempt
+    site.send_calls(Abort(DATASET, number))
+    assert (site.get_account(), site.dataset.get_budget()["total"]) == (("0.1", "0"), "0.1")
+    site.submit(commands.UpdatePolicy(DATASET, is_paused=False))
     [vote] = site.send_calls(create_prepare(number + 1, [SECOND]))
-    assert vote.refusal is not None
+    assert vote.refusal.code == "budget_exceeded"
 
 
-def test_no_vote_in_doubt_stands_without_a_signature():
+def test_no_vote_stands_after_a_restore():
     site = HonestSite(SITE)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
     votes = site.send_calls(create_prepare(2, [FIRST]))
@@ -392,7 +394,7 @@ def test_restore_gives_no_budget_to_a_request_that_only_queued(coordinator, site
     assert (site.dataset.total, site.dataset.charged) == (0, 0)
 
 
-def test_lost_vote_also_binds_the_successor_after_a_drop(coordinator, site):
+def test_lost_vote_also_binds_after_a_drop(coordinator, site):
     release_id = vote_and_roll_back(coordinator, site)
     run_network(coordinator, silent_site=SITE)
     publications = lose_rows(site)
@@ -403,9 +405,9 @@ def test_lost_vote_also_binds_the_successor_after_a_drop(coordinator, site):
     for name in roster.site_names:
         coordinator.sites[name].submit(commands.PinRoster(DATASET, roster))
     run_network(coordinator, silent_site=LAST_SITE)
-    assert isinstance(coordinator.application.machine.get_release(release_id), Redirect)
+    assert isinstance(coordinator.application.machine.get_release(release_id), Unpublished)
     publications.append("s0")
-    run_network(coordinator, silent_site=LAST_SITE)
+    run_network(coordinator)
     assert get_outcome(coordinator, release_id) == "saved"
 
 
@@ -464,31 +466,25 @@ def test_steward_can_declare_the_rows_of_a_saved_release_gone(coordinator, site)
 
 
 @pytest.mark.parametrize(
-    "attack", ["forged", "other draws", "aborted", "invented doubt", "forgotten", "closed"]
+    "attack", ["", "forged", "other draws", "aborted", "other attempt", "forgotten", "not restored"]
 )
 def test_signature_revives_only_a_lost_vote(attack):
-    site = HonestSite(SITE)
+    site, query = HonestSite(SITE), SECOND if attack == "other draws" else FIRST
     backup = save_site(site)
     site.send_calls(create_prepare(2, [FIRST]))
-    machine = site.application.machine
-    signature = machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
-    if attack in ("aborted", "invented doubt"):
+    signature = site.application.machine.proofs.sign_vote(2, site.dataset.attempts[2].draw_ids)
+    if attack in ("aborted", "other attempt", "forgotten"):
         site.send_calls(Abort(DATASET, 2))
-    elif attack == "forgotten":
-        site.send_calls(create_prepare(3, [THIRD], floor=3))
     else:
         roll_back_site(site, backup)
-    if attack == "invented doubt":
-        restore_open_attempt(site, 3, FIRST)
-    if attack == "closed":
-        position = machine.audit.get_position()
-        site.submit(commands.Resume(position, {}, closed_ranges={DATASET: ((1, 3),)}))
+    if attack == "forgotten":
+        site.send_calls(create_prepare(3, [THIRD], floor=3))
+    if attack != "not restored":
+        restore_open_attempt(site, 3 if attack == "other attempt" else 2, query)
     site.submit(commands.UpdatePolicy(DATASET, is_paused=True))
-    numbers = [2, 3] if attack == "invented doubt" else [2]
-    call = create_prepare(4, [SECOND if attack == "other draws" else FIRST], supersedes=numbers)
     signatures = bytes(len(signature)) if attack == "forged" else signature
-    [vote] = site.send_calls(replace(call, vote_signatures=signatures))
-    assert "paused" in vote.refusal.detail
+    [vote] = site.send_calls(replace(create_prepare(4, [query]), vote_signatures=signatures))
+    assert "paused" in vote.refusal.detail if attack else vote.refusal is None
 
 
 def restore_backup(site, backup, is_override=False):

@@ -56,7 +56,7 @@ def test_attempt_with_a_reservation_is_kept(site):
     assert isinstance(site.send_calls(Commit(DATASET, 3))[0], Committed)
 
 
-def test_superseded_attempt_stays_open_while_its_successor_is():
-    request = Request(b"", DATASET, b"", (), {}, [], attempt=7, supersedes=[3])
+def test_sparse_floor_lists_the_open_attempts():
+    request = Request(b"", DATASET, b"", (), {}, [], attempt=7)
     state = CoordinatorState(requests={b"": request}, last_attempt=9)
-    assert create_sparse_floor(state) == SparseFloor(10, (3, 7))
+    assert create_sparse_floor(state) == SparseFloor(10, (7,))

@@ -130,6 +130,7 @@ def test_raising_the_floor_does_not_iterate_over_the_backlog():
 
     site, queries = HonestSite(SITE_NAMES[0]), PROBE_QUERIES[:1]
     site.send_calls(*(create_prepare(number, queries, floor=1) for number in range(1, 600)))
+    site.send_calls(Commit(DATASET, 1), Commit(DATASET, 2))
     site.dataset.attempts = attempts = CountingDict(site.dataset.attempts)
     site.send_calls(create_prepare(600, queries, floor=3))
     assert (len(attempts), attempts.item_count) == (598, 0)

@@ -84,9 +84,8 @@ class Ledger(DrawLedger):
         Only older ones count, so that two sites cannot wait for each other.
         """
         day = entry.time_ms // MILLISECONDS_PER_DAY
-        numbers = dataset.list_unresolved_attempts(entry.floor)
-        return any(number < entry.attempt for number in numbers) and exceeds_limit(
-            dataset, added_cost, day
+        return exceeds_limit(dataset, added_cost, day) and any(
+            number < entry.attempt for number in dataset.list_unresolved_attempts(entry.floor)
         )
 
     def check_request(

@@ -7,7 +7,6 @@ from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.scheduling.scheduler import Scheduler
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.model import Request, Requester
-from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES
 from stickystats.query.statistics.weight import MAX_LIGHT_VALUES
 
 HEAVY = 20_000
@@ -19,10 +18,10 @@ class Queue:
         self.scheduler, self.backlog = Scheduler(), Backlog()
         self._numbers, self._site_count = count(1), site_count
 
-    def add(self, analyst, value_count=1, supersedes=(), definition=b"{}"):
+    def add(self, analyst, value_count=1, definition=b"{}"):
         request = Request(b"", "patients", b"", (definition,), {}, [Requester(analyst, "")])
         request.attempt = next(self._numbers)
-        request.value_count, request.supersedes = value_count, list(supersedes)
+        request.value_count = value_count
         self.backlog.add(request)
         self.scheduler.add(request, self.now_ms)
         return request
@@ -47,16 +46,6 @@ def test_analysts_alternate_within_the_window():
     started = queue.start_all()
     assert started[:5] == [first[0], second[0], first[1], second[1], first[2]]
     assert len(started) == limits.MAX_ACTIVE_ATTEMPTS
-
-
-@pytest.mark.parametrize("site_count", [262, 1000])
-def test_window_bounds_the_vote_signatures_that_a_new_leader_sends(site_count):
-    queue, signatures = Queue(site_count), bytes(site_count * VOTE_SIGNATURE_BYTES)
-    for _ in range(limits.MAX_ACTIVE_ATTEMPTS):
-        request = queue.add("ana")
-        request.votes.signatures[request.attempt] = signatures
-    sent_bytes = len(queue.start_all()[1:]) * site_count * len(signatures)
-    assert 0 < sent_bytes <= limits.MAX_ACTIVE_BYTES
 
 
 def test_flood_of_heavy_attempts_runs_one_at_a_time_beside_another_analyst():
@@ -108,14 +97,13 @@ def test_light_attempts_never_wait_for_a_queue_of_heavy_ones():
             queue.close(heavy.pop(0))
 
 
-def test_floor_includes_superseded_attempts():
+def test_floor_is_the_oldest_open_attempt():
     queue = Queue()
-    first, second = queue.add("ana"), queue.add("ana")
-    queue.close(first)
-    successor = queue.add("ben", supersedes=[first.attempt])
+    first, second, third = queue.add("ana"), queue.add("ana"), queue.add("ben")
+    queue.close(second)
     assert queue.backlog.get_floor("patients") == first.attempt
-    queue.close(successor)
-    assert queue.backlog.get_floor("patients") == second.attempt
+    queue.close(first)
+    assert queue.backlog.get_floor("patients") == third.attempt
 
 
 @pytest.mark.parametrize(("waited_ms", "expected_count"), [(0, 2), (limits.AGING_THRESHOLD_MS, 50)])
