@@ -3,11 +3,12 @@
 import pytest
 
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
-from stickystats.coordinator.state.archive import get_idempotency_id
+from stickystats.coordinator.state.archive import Unpublished, get_idempotency_id
 from stickystats.coordinator.state.commands import SetToken
-from stickystats.migrations.coordinator.commands import StartIncarnation
+from stickystats.coordinator.state.model import Account
+from stickystats.migrations.coordinator.commands import ConfirmSites, StartIncarnation
 from stickystats.migrations.entry import encode_migrate
-from stickystats.privacy.amounts import parse_amount
+from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import Refusal, encode
 from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.support.coordinator_log import ADMINISTRATOR, DATASET, SITES
@@ -111,3 +112,54 @@ def test_large_catalogue_is_indexed_in_several_entries_from_any_checkpoint(monke
         logs[0].migration.serialize(),
         logs[0].records,
     )
+
+
+def get_quota(log, analyst):
+    account = log.machine.state.analysts[analyst].accounts[DATASET]
+    return format_amount(account.charged), format_amount(account.reserved)
+
+
+def test_decided_requests_are_charged_to_the_first_decided_payer_and_sort_first():
+    log = FrozenLog(rules_version=3)
+    for name in ("ada", "bob"):
+        log.create_analyst(name, "10")
+    ada_id = log.admit_names(["shared", "own"], "ada").release_id
+    bob_id = log.admit_names(["shared"], "bob").release_id
+    undecided_id = log.admit_names(["undecided"], "bob").release_id
+    for release_id in (bob_id, ada_id):
+        log.decide_release(release_id)
+    log.start_incarnation()
+    assert (get_quota(log, "ada"), get_quota(log, "bob")) == (("1", "0"), ("1", "1"))
+    assert not log.requests[undecided_id].is_decided
+    log.decide_release(undecided_id)
+    requests = sorted(log.requests.values(), key=lambda request: request.decision.sort_key)
+    assert [request.release_id for request in requests] == [ada_id, bob_id, undecided_id]
+    for release_id in list(log.requests):
+        log.publish_release(release_id)
+    assert (get_quota(log, "ada"), get_quota(log, "bob")) == (("1", "0"), ("2", "0"))
+    assert {format_amount(it.charged) for it in log.dataset.accounts.values()} == {"0", "3"}
+
+
+def test_unfinished_drop_closes_the_remaining_decided_requests_as_unpublished():
+    log, count = FrozenLog(rules_version=3), 3 * SWEEP_STEP_REQUESTS
+    release_ids = [log.admit_names([str(index)]).release_id for index in range(count)]
+    for release_id in release_ids:
+        log.decide_release(release_id)
+    log.change_roster(SITES[:2])
+    log.start_incarnation()
+    log.finish_sweeps()
+    assert log.get_final_release(release_ids[0]).is_decided  # Its redirect stays readable.
+    assert isinstance(log.machine.get_release(release_ids[-1]), Unpublished)
+    for site in SITES:
+        assert log.dataset.accounts[site] == Account(charged=count * parse_amount("1"))
+
+
+def test_closed_gate_stays_closed_until_the_sites_have_reported():
+    log = FrozenLog(rules_version=3)
+    log.submit_command(ConfirmSites((), b"override"))
+    log.migrate()
+    log.finish_sweeps()
+    assert not log.dataset.is_open
+    log.start_incarnation()
+    log.finish_sweeps()
+    assert log.dataset.is_open and log.machine.state.epoch == 1
