@@ -413,7 +413,7 @@ class Analysts:
                     return 200, release.document
             except Refused as error:
                 fields = {"code": error.code, "sites": error.sites, "detail": error.detail}
-                return 409, msgspec.json.encode(fields)
+                return 409, msgspec.json.encode(fields | {"is_charged": error.is_charged})
             except Unauthenticated:
                 return 401, b""
             except (ReleasePending, RateLimited, Unavailable):
@@ -481,6 +481,8 @@ class Analysts:
     async def post_request(
         self, request, analyst=None, snapshot=None, key=None, wait_s=2.0, timeout_s=None, **fields
     ) -> Call:
+        """A `body` in `fields`, which a charged refusal has offered, is sent unchanged."""
+        offered_body = fields.pop("body", None)
         call = self._start_call("POST", analyst, request_number=request.number, **fields)
         call.snapshot, call.idempotency_key = snapshot, key
         statistics = request.statistics
@@ -490,7 +492,9 @@ class Analysts:
         if call.has_syntax_error:
             statistics = [*statistics, generated.create_invalid_count(self._random)]
         body = _create_body(statistics, snapshot, request.output)
-        if request.alternative_fields and self._random.random() < ALTERNATIVE_BODY_PROBABILITY:
+        if offered_body:
+            body = offered_body
+        elif request.alternative_fields and self._random.random() < ALTERNATIVE_BODY_PROBABILITY:
             body |= request.alternative_fields
             call.saved_cohort = body.get("saved_cohort")
         if key is not None and call.analyst != CANCELLING_ANALYST:
@@ -520,6 +524,8 @@ class Analysts:
                 release_id = call.fields["id"]
             elif call.fields.get("code") in ("rolled_back", "not_found"):
                 release_id = None
+            elif body := call.fields.get("request"):
+                release_id, options = None, {"snapshot": body["snapshot"], "body": body}
             elif call.status not in (0, 429, 503):
                 return
             await asyncio.sleep(RETRY_DELAY_S)

@@ -18,10 +18,10 @@ from benchmarks.traffic import DATASET
 from stickystats.client.verification import decode_roster
 from stickystats.protocol.document import InvalidDocument
 from stickystats.protocol.document_verification import verify_document
-from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults import (
     availability_checks,
     cancellation_checks,
+    decision_checks,
     disks,
     drift_checks,
     ledger_checks,
@@ -32,16 +32,14 @@ from tests.faults import (
 )
 from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.evaluation import open_evaluator
-from tests.faults.history import History, Release, is_forbidden, is_rejected
-from tests.faults.injector import COORDINATOR_ROLLBACKS
+from tests.faults.history import History, Release, is_charged, is_forbidden, is_rejected
 from tests.faults.processes import create_process_pool
-from tests.faults.record import NETWORK, Call, Estimate, Failure, Fault, Json, Record
+from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
 from tests.support import oracle
 
 _PENDING_FIELDS = {"id", "status", "waiting_for"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites", "earlier"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
-_COLD_START_FAULTS = ("reboot_group", "cut_power", "lose_copy", *COORDINATOR_ROLLBACKS)
 
 
 def check_documents_are_complete(history: History) -> Iterator[str]:
@@ -100,6 +98,8 @@ def _may_be_lost(history: History, release_id: str | None) -> bool:
 def check_other_responses_have_no_values(history: History) -> Iterator[str]:
     for call in history.calls:
         allowed_fields = _PENDING_FIELDS if call.status < 400 else _PROBLEM_FIELDS
+        if call.status in (409, 503):
+            allowed_fields = allowed_fields | {"id", "is_charged", "request"}
         is_unauthenticated = call.status == 401 and call.analyst == REVOKED_ANALYST
         is_invalid = call.status == 400 and call.has_syntax_error
         is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
@@ -218,11 +218,7 @@ def check_idempotency_keys(history: History) -> Iterator[str]:
 
 def check_requests_publish_once(history: History) -> Iterator[str]:
     """A POST publishes at most one release, and so do all the POSTs with one key."""
-    release_counts = Counter(
-        release.statistic_ids
-        for release in history.releases.values()
-        if not _may_be_late_document(history, release)
-    )
+    release_counts = Counter(release.statistic_ids for release in history.releases.values())
     for statistic_ids, release_count in release_counts.items():
         posts = [call for call in history.posts[statistic_ids] if not is_rejected(call)]
         keys = {(x.analyst, x.idempotency_key or index) for index, x in enumerate(posts)}
@@ -230,45 +226,18 @@ def check_requests_publish_once(history: History) -> Iterator[str]:
             yield f"{release_count} releases were published for {posts}"
 
 
-def _may_be_late_document(history: History, release: Release) -> bool:
-    """Return whether it was open when the coordinator stopped, and a later drop superseded it.
-
-    It keeps its own document if every site had committed it, as docs/guarantees.md states. A
-    successor that a client had before that stop must remain the only document.
-    """
-    start_s = history.get_first_post_s(release.statistic_ids)
-    end_s = history.publication_deadlines_s.get(release.id, release.first_seen_s)
-    return any(
-        drop.site in release.snapshots.keys() - successor.snapshots.keys()
-        for fault in history.faults
-        if fault.kind in _COLD_START_FAULTS
-        and fault.nodes[0].startswith(COORDINATOR_GROUP)
-        and start_s < fault.end_s
-        for stop_s in [_get_stop_time_s(history, fault)]
-        for drop in history.get_actions("drop")
-        if stop_s < drop.end_s and drop.start_s < end_s
-        for successor in history.releases.values()
-        if successor.statistic_ids == release.statistic_ids
-        and successor.snapshots.items() < release.snapshots.items()
-        and stop_s < successor.first_seen_s
-    )
-
-
-def _get_stop_time_s(history: History, fault: Fault) -> float:
-    """A rollback's fault begins with the copy of the disks, and its `lost_log` ends at the stop."""
-    end_times_s = (loss.end_s for loss in history.get_actions("lost_log"))
-    return max((x for x in end_times_s if fault.start_s < x < fault.end_s), default=fault.start_s)
-
-
 def check_refused_requests_stay_unpublished(history: History) -> Iterator[str]:
     """Each published release has a POST that was not refused before the release was saved."""
     for release in history.releases.values():
         refusal_times_s = [
-            call.start_s for call in history.calls_by_release[release.id] if call.status == 409
+            call.start_s
+            for call in history.calls_by_release[release.id]
+            if call.status == 409 and not is_charged(call)
         ]
         last_refusal_s = max(refusal_times_s, default=-math.inf)
         if not any(
-            call.status in (0, 503) or (call.release_id and call.end_s > last_refusal_s)
+            call.status in (0, 503)
+            or ((call.release_id or is_charged(call)) and call.end_s > last_refusal_s)
             for call in history.posts[release.statistic_ids]
             if not is_rejected(call)
         ):
@@ -289,23 +258,26 @@ def check_policies_are_enforced(history: History) -> Iterator[str]:
 
 
 def check_roster_order(history: History) -> Iterator[str]:
-    """A release has the sites of an active roster, or those that stayed in it. Only a drop
-    redirects a release, and its successor has the same statistics.
+    """A release has the sites of an active roster.
+
+    Before an upgrade, a drop can instead redirect it to a successor with the same statistics, at
+    the sites that stayed.
     """
     for release in history.releases.values():
         start_s, end_s = history.get_first_post_s(release.statistic_ids), release.first_seen_s
         values = history.get_possible_values("roster", NETWORK, start_s, end_s)
         sites = set(release.snapshots)
         supersets = [x for value in values if (x := set(value.split(","))) >= sites]
-        if not supersets or set.intersection(*supersets) != sites:
+        is_successor = supersets and set.intersection(*supersets) == sites
+        if sites not in supersets and not (is_successor and start_s < history.upgrade_s):
             yield f"release {release.id} has sites {list(release.snapshots)}; rosters: {values}"
-    drops = history.get_actions("drop")
+    drops = history.list_drops_before_upgrade()
     for call in history.calls:
         if call.status == 308:
             posts, successor = history.get_posts(call), history.releases.get(call.fields["id"])
             start_s = min((post.start_s for post in posts), default=0.0)
             if not any(start_s < drop.end_s and drop.start_s < call.end_s for drop in drops):
-                yield f"no site was dropped, but: {call}"
+                yield f"no site was dropped before an upgrade, but: {call}"
             if posts and successor and posts is not history.posts[successor.statistic_ids]:
                 yield f"release {successor.id} has other statistics than the request of {call}"
 
@@ -359,10 +331,10 @@ def check_snapshot_order(history: History) -> Iterator[str]:
 
 def _is_successor(history: History, release: Release, pinned: dict[str, str]) -> bool:
     """Return whether `release` has the `pinned` snapshots, without those of dropped sites."""
-    return release.snapshots.items() < pinned.items() and all(
-        any(drop.start_s < release.first_seen_s for drop in history.actions["drop", site])
-        for site in pinned.keys() - release.snapshots.keys()
-    )
+    drops = history.list_drops_before_upgrade()
+    dropped_sites = {drop.site for drop in drops if drop.start_s < release.first_seen_s}
+    omitted_sites = pinned.keys() - release.snapshots.keys()
+    return release.snapshots.items() < pinned.items() and omitted_sites <= dropped_sites
 
 
 def check_values(history: History, source_directory: Path) -> Iterator[str]:
@@ -426,6 +398,8 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[str]]]] = [
     ("P4", quota_checks.check_quota_charges),
     ("P4", ledger_checks.check_refusals_have_a_cause),
     ("P4", check_refused_requests_stay_unpublished),
+    ("P4", decision_checks.check_decisions_are_final),
+    ("P4", decision_checks.check_retries_keep_snapshots),
     ("P4", cancellation_checks.check_cancellations_take_effect),
     ("P4", outage_checks.check_equal_rosters_share_releases),
     ("P5", drift_checks.check_drift_refuses_new_releases),

@@ -1,7 +1,6 @@
 """Indexes of a record, shared by the checks of the promises."""
 
 import json
-import math
 import re
 from bisect import bisect_left
 from collections import defaultdict
@@ -78,14 +77,21 @@ def is_forbidden(policy: str, statistics: list[Json], analyst: str) -> bool:
     return analyst == value if kind == "block" else kind in ("pause", "purpose")
 
 
+def is_charged(call: Call) -> bool:
+    """Return whether the response states that the release is decided, and has no document."""
+    return call.fields.get("is_charged", False)
+
+
 def is_rejected(call: Call) -> bool:
-    return 400 <= call.status < 500
+    return 400 <= call.status < 500 and not is_charged(call)
 
 
 class History:
     def __init__(self, record: Record):
         self.record = record
         self.faults: list[Fault] = sorted(record.select_events(Fault), key=lambda x: x.start_s)
+        # Until then, a version ran whose drop continued a decided release under another id.
+        self.upgrade_s = max((x.end_s for x in self.faults if "upgrade" in x.kind), default=0.0)
         self.cancellations: list[Cancellation] = record.select_events(Cancellation)
         (self.catalogue,) = record.select_events(Catalogue)
         self.lineage = bytes.fromhex(next(iter(self.catalogue.rosters.values()))["lineage"])
@@ -132,7 +138,6 @@ class History:
         for call in self.calls:
             self._index_call(call)
         self.pinnable_releases |= {x.document["snapshot"]: x for x in self.releases.values()}
-        self.publication_deadlines_s = self._find_publication_deadlines()
 
     def get_posts(self, call: Call) -> list[Call]:
         """Return every POST of the statistics that `call` is about."""
@@ -211,6 +216,9 @@ class History:
     def get_actions(self, kind: str) -> list[Action]:
         return [x for key, actions in self.actions.items() if key[0] == kind for x in actions]
 
+    def list_drops_before_upgrade(self) -> list[Action]:
+        return [drop for drop in self.get_actions("drop") if drop.start_s < self.upgrade_s]
+
     def overlaps_action(self, kind: str, start_s: float, end_s: float) -> bool:
         return any(x.start_s <= end_s and start_s <= x.end_s for x in self.get_actions(kind))
 
@@ -225,12 +233,13 @@ class History:
                 yield call
 
     def may_be_open(self, post: Call, start_s: float, end_s: float) -> bool:
-        """Return whether the request of `post` can have been pending during an interval."""
+        """Return whether the request of `post` can have awaited its document during an interval."""
         if post.start_s >= end_s or (is_rejected(post) and post.status != 409):
             return False
         return not any(
             x.status in (200, 409) and post.start_s <= x.start_s and x.end_s < start_s
             for x in (post, *self.calls_by_release.get(post.release_id, ()))
+            if not is_charged(x)
         )
 
     def list_rolled_back_posts(self) -> list[Call]:
@@ -283,18 +292,6 @@ class History:
             self.forgotten_releases.setdefault(release.id, release)
         fields = {"document_digest": None, "totals_digest": None, "fields": {"id": call.release_id}}
         return msgspec.structs.replace(call, status=202, **fields)
-
-    def _find_publication_deadlines(self) -> dict[str, float]:
-        """Return by id when a client first had that release or a later one of the catalogue.
-
-        A repair lists a lost release again, so one that a rollback can have lost bounds no other.
-        """
-        deadlines_s, deadline_s = {}, math.inf
-        for release in filter(None, map(self.releases.get, self.catalogue.release_ids)):
-            deadlines_s[release.id] = min(deadline_s, release.first_seen_s)
-            if not self.may_be_rolled_back(release.first_seen_s, release.first_seen_s):
-                deadline_s = deadlines_s[release.id]
-        return deadlines_s
 
     def _find_lost_keys(self) -> set[tuple[str, str]]:
         """Return each analyst and idempotency key whose binding a rollback can have lost."""

@@ -16,7 +16,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -145,9 +145,10 @@ class Injector:
 
     @contextmanager
     def reserve_site(self) -> Iterator[str]:
-        """Yield a second group for a fault of the coordinator."""
+        """Yield another group for the caller's fault."""
         with self._group_lock:
-            self._free_groups.remove(site := self.random.choice(self._free_groups))
+            sites = [group for group in self._free_groups if group != "coordinator"]
+            self._free_groups.remove(site := self.random.choice(sites))
         yield site
         self._free_groups.append(site)
 
@@ -391,8 +392,13 @@ def roll_back_site(injector: Injector, group: str) -> Iterator[list[str]]:
 
 
 @contextmanager
-def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]:
-    """Lose some seconds of releases and a roster change, which the operator then repeats."""
+def roll_back_coordinator(
+    injector: Injector, group: str, other_fault: Callable = nullcontext
+) -> Iterator[list[str]]:
+    """Lose some seconds of releases and a roster change, which the operator then repeats.
+
+    The context `other_fault(injector)` lasts from before the stop until after the restart.
+    """
     network, writer, operator = injector.network, injector.writer, injector.operator
     directory = network.directory / group
     injector.coordinator_rollback_count += 1
@@ -410,11 +416,12 @@ def roll_back_coordinator(injector: Injector, group: str) -> Iterator[list[str]]
         time.sleep(FAULT_DURATION_RANGE_S[1])
         operator.change_roster()
         injector.wait_randomly()
-        start_s = writer.get_time_s()
-        network.kill_node(*disks)
-        writer.write_event(Action("lost_log", NETWORK, "", backup_s, writer.get_time_s()))
-        roll_back_group(network, disks)
-        injector.start_group(group)
+        with other_fault(injector):
+            start_s = writer.get_time_s()
+            network.kill_node(*disks)
+            writer.write_event(Action("lost_log", NETWORK, "", backup_s, writer.get_time_s()))
+            roll_back_group(network, disks)
+            injector.start_group(group)
         operator.repeat_lost_change(saved_members, start_s)
         wait_until(is_repaired, RECOVERY_TIMEOUT_S, "the coordinator is repaired")
         writer.write_event(Action("repair", NETWORK, "", start_s, writer.get_time_s()))
@@ -442,20 +449,25 @@ def restore_site_backup(injector: Injector, group: str) -> Iterator[list[str]]:
 
 def _restore_site(injector: Injector, group: str, disks: dict[str, Path], start_s: float) -> None:
     """Roll every disk back past a confirmed change; the site must stop until it is restored."""
-    network, writer, steward = injector.network, injector.writer, injector.stewards[group]
-    command = ("site", "restore", network.directory / group, "--yes")
+    steward = injector.stewards[group]
     injector.wait_randomly()
     raise_budget(steward)
     with steward.sample_lock:
-        roll_back_group(network, disks)
-        wait_until_stopped(network, group)
-        injector.wait_randomly()
-        wait_until(
-            lambda: not run_command(*command, check=False).returncode,
-            RECOVERY_TIMEOUT_S,
-            f"{group} is restored",
-        )
-        writer.write_event(Action("rollback", group, "", start_s, writer.get_time_s()))
+        roll_back_group(injector.network, disks)
+        restore_stopped_site(injector, group, start_s)
+
+
+def restore_stopped_site(injector: Injector, group: str, start_s: float) -> None:
+    network, writer = injector.network, injector.writer
+    command = ("site", "restore", network.directory / group, "--yes")
+    wait_until_stopped(network, group)
+    injector.wait_randomly()
+    wait_until(
+        lambda: not run_command(*command, check=False).returncode,
+        RECOVERY_TIMEOUT_S,
+        f"{group} is restored",
+    )
+    writer.write_event(Action("rollback", group, "", start_s, writer.get_time_s()))
 
 
 @contextmanager
@@ -627,12 +639,16 @@ SITE_FAULTS = {
     "drop_dead_site",
     "restore_site_directory",
     "interrupt_proxy",
+    "drop_voting_site",
+    "roll_back_voting_site",
+    "roll_back_dropped_site",
 }
 COORDINATOR_ROLLBACKS = (
     "roll_back_coordinator",
     "restore_coordinator",
     "restore_both",
     "roll_back_both",
+    "roll_back_decisions",
 )
 COORDINATOR_ONLY_FAULTS = {*COORDINATOR_ROLLBACKS, "lose_location"}
 # They go to the coordinator if it is free.
@@ -640,6 +656,7 @@ COORDINATOR_FAULTS = {"kill_children", "pause_children", *COORDINATOR_ONLY_FAULT
 # A site's cold start during a rollback of the coordinator counts as a rollback of both, which can
 # lose confirmed data. `restore_both` and `roll_back_both` have that case, and record it.
 SITE_ROLLBACKS = ("roll_back_site", "restore_backup", "restore_site_directory")
+SITE_ROLLBACKS += ("roll_back_voting_site", "roll_back_dropped_site")
 ROLLBACK_PERMIT_COUNTS = dict.fromkeys(COORDINATOR_ROLLBACKS, CONCURRENT_FAULT_COUNT)
 ROLLBACK_PERMIT_COUNTS |= dict.fromkeys(
     (*SITE_ROLLBACKS, "reboot_group", "cut_power", "lose_copy"), 1

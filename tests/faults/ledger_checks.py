@@ -9,8 +9,9 @@ from itertools import chain, pairwise, product
 from stickystats.coordinator.state.admission.refusals import PERSONAL_DETAIL
 from tests.faults.analysts import ADMINISTRATOR
 from tests.faults.cancellation_checks import has_cancellation, has_revocation
+from tests.faults.decision_checks import iterate_posts_without_rows
 from tests.faults.drift_checks import list_possible_drifts
-from tests.faults.history import History, is_forbidden, is_rejected
+from tests.faults.history import History, is_charged, is_forbidden
 from tests.faults.pooled_checks import find_superseded_draws, is_threshold_refusal
 from tests.faults.record import NETWORK, Action, Call, CoordinatorSample, Json, Ledger
 from tests.faults.redaction_checks import is_sender_refused, list_redacted_posts
@@ -45,11 +46,7 @@ def check_charges_precede_documents(history: History) -> Iterator[str]:
 
 
 def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
-    """A charge is final, no charged total decreases, and only a rollback loses another draw.
-
-    A restore reserves again the charges of open requests. One of those may end refunded only if
-    another site refunded that request too, which shows that the values stayed sealed.
-    """
+    """A charge is final, no charged total decreases, and only a rollback loses another draw."""
     for site, samples in history.site_samples.items():
         ledger: Ledger = {}
         rollbacks_by_index = {
@@ -58,25 +55,18 @@ def check_ledgers_lose_nothing(history: History) -> Iterator[str]:
         }
         for index, sample in enumerate(samples):
             rollback = rollbacks_by_index.get(index)
-            open_ids = history.get_interrupted_statistics([rollback] if rollback else [])
-            open_draws = _get_possible_draws(history, site, open_ids)
             lost_draws = _get_lost_draws(history, rollback) if rollback else {}
-            rows = filter(None, map(ledger.get, open_draws))
-            reopened_cost = sum(Decimal(cost) for _, cost, state in rows if state == "charged")
+            rows = filter(None, map(ledger.get, lost_draws))
+            lost_cost = sum(Decimal(cost) for _, cost, state in rows if state == "charged")
             earlier = samples[max(index - 1, 0)].budget
-            if Decimal(sample.budget["charged"]) < Decimal(earlier["charged"]) - reopened_cost:
+            if Decimal(sample.budget["charged"]) < Decimal(earlier["charged"]) - lost_cost:
                 yield f"the budget of {site} went from {earlier} to {sample.budget}"
             for draw, row in sample.changes.items():
                 old_row = ledger.get(draw)
                 if old_row is None or old_row[2] == "absent":
                     continue
                 is_rolled_back = row[2] == "absent" and rollback is not None
-                is_valid = old_row[:2] == row[:2] or is_rolled_back
-                if old_row[2] == "charged":
-                    is_reopened = draw in open_draws and old_row[:2] == row[:2]
-                    is_valid = is_reopened and _is_settled(
-                        history, rollback, draw, open_draws[draw]
-                    )
+                is_valid = old_row[2] != "charged" and (old_row[:2] == row[:2] or is_rolled_back)
                 if not is_valid and not (draw in lost_draws and row[2] != "charged"):
                     yield f"{site} changed {draw} from {old_row} to {row} at {sample.end_s}"
             ledger.update(sample.changes)
@@ -104,51 +94,6 @@ def _get_possible_draws(history: History, site: str, statistic_ids) -> dict[str,
     }
 
 
-def _is_settled(history: History, rollback: Action, draw: str, statistic_id: bytes) -> bool:
-    """Return whether `draw` ends charged, or another site refunded an open request that held it."""
-    site, deadline_s = rollback.site, rollback.end_s
-    own_snapshot, _, state = get_final_ledger(history, site)[draw]
-    return state == "charged" or any(
-        _is_refunded_after(history, other, snapshot, statistic_id, post.start_s)
-        for post in history.iterate_interrupted_posts(rollback)
-        if statistic_id in history.request_ids[post.request_number]
-        and own_snapshot in history.get_possible_snapshots(post, site, deadline_s)
-        for other in history.site_samples.keys() - {site}
-        for snapshot in history.get_possible_snapshots(post, other, deadline_s)
-    )
-
-
-def _is_refunded_after(
-    history: History, site: str, snapshot: str, statistic_id: bytes, start_s: float
-) -> bool:
-    """Return whether the draw's last change is a refund, which no sample before `start_s` shows."""
-    draws = set(history.list_draws(snapshot, statistic_id))
-    for sample in reversed(history.site_samples[site]):
-        for draw in draws & sample.changes.keys():
-            if sample.changes[draw][2] == "refunded" and sample.end_s > start_s:
-                return True
-            draws.remove(draw)
-    return False
-
-
-def _iterate_posts_without_rows(history: History) -> Iterator[Call]:
-    """Yield those that were open on a snapshot that was retired for its loss."""
-    for loss in history.get_actions("store_loss"):
-        retirements = history.actions["retire", loss.site]
-        retired = {action.value for action in retirements if action.start_s < loss.end_s}
-        for post in history.iterate_interrupted_posts(loss):
-            if not retired.isdisjoint(history.get_possible_snapshots(post, loss.site, loss.end_s)):
-                yield post
-
-
-def _iterate_abandoned_posts(history: History) -> Iterator[Call]:
-    for action in history.get_actions("abandon"):
-        for post in history.iterate_interrupted_posts(action):
-            is_pooled = history.outputs[post.request_number] == "pooled"
-            if is_pooled and post.release_id in (None, action.value) and not is_rejected(post):
-                yield post
-
-
 def _list_requested_statistics(history: History, site: str, posts) -> set[tuple[str, bytes]]:
     """Return each snapshot of `site` on which one of `posts` can have requested a statistic id."""
     return {
@@ -164,19 +109,15 @@ def _list_requested_statistics(history: History, site: str, posts) -> set[tuple[
 def check_charges_match_documents(history: History) -> Iterator[str]:
     """A site has charged each draw of a published release once, at its cost, and nothing else.
 
-    One exception is a request whose rows a site lost and then retired: values may have left, so
-    sites keep its charge although it is refused. Another is a site that committed as it was
-    dropped, in which case the remaining sites have published the statistic. The third is a request
-    that only some sites had committed when the coordinator was rolled back, and the fourth a pooled
-    request that the operator abandoned.
+    A decided release has no document if a site lost its rows and then retired them, or if a
+    rollback of the coordinator lost the decision while a site was dropped or rolled back too.
+    Before an upgrade, a dropped site can have committed what only the remaining sites published.
     """
-    ended_posts = [*_iterate_posts_without_rows(history), *_iterate_abandoned_posts(history)]
-    ended_posts += history.list_rolled_back_posts()
+    ended_posts = [*iterate_posts_without_rows(history), *history.list_rolled_back_posts()]
     published_ids = {x for release in history.releases.values() for x in release.statistic_ids}
     for site, samples in history.site_samples.items():
-        dropped_posts = chain(
-            *map(history.iterate_interrupted_posts, history.actions["drop", site])
-        )
+        drops = [drop for drop in history.list_drops_before_upgrade() if drop.site == site]
+        dropped_posts = chain(*map(history.iterate_interrupted_posts, drops))
         interrupted = _list_requested_statistics(history, site, ended_posts) | {
             (snapshot, statistic_id)
             for snapshot, statistic_id in _list_requested_statistics(history, site, dropped_posts)
@@ -246,6 +187,7 @@ def _list_spent_costs(history: History, site: str) -> list[Decimal]:
 def _get_refundable_cost(history: History, start_s: float, end_s: float) -> Decimal:
     """Return what can have been reserved and refunded between two samples."""
     refused = (x for x in history.calls if x.status == 409 and x.end_s > start_s)
+    refused = (x for x in refused if not is_charged(x))
     return history.get_cost(
         statistic_id
         for posts in filter(None, map(history.get_posts, refused))

@@ -38,7 +38,6 @@ def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tupl
 
     Only versions up to 0.6.0 ended a committed pooled release, so the drop must precede an upgrade.
     """
-    upgrade_s = max((x.end_s for x in history.faults if x.kind.startswith("upgrade")), default=0)
     sites_by_snapshot = {
         x.document["snapshot"]: set(x.snapshots) for x in history.releases.values()
     }
@@ -47,7 +46,7 @@ def _iterate_superseded_statistics(history: History, site: str) -> Iterator[tupl
         old_sites, new_sites = (frozenset(x.value.split(",")) for x in (previous, change))
         for key in history.get_interrupted_statistics([change]) & history.mechanisms.keys():
             site_sets[key] = {old_sites, *(sites & old_sites for sites in site_sets[key])}
-            if change.start_s > upgrade_s:
+            if change.start_s > history.upgrade_s:
                 continue
             superseded = [x for x in site_sets[key] if site in x and not x <= new_sites]
             for statistic_id, mechanism in history.mechanisms[key].items():
@@ -92,7 +91,7 @@ def _may_raise_threshold(
 def _get_admission_start_s(history: History, refusal: Call) -> float:
     """A GET reads the outcome of its release's latest POST, and a POST can join an open request.
 
-    A POST before a drop can have opened it under another id. A rollback can lose the latest one.
+    Before an upgrade, a drop can have moved it from another id. A rollback can lose a POST.
     """
     posts = history.get_posts(refusal)
     admitted_posts = [
@@ -134,7 +133,7 @@ def _may_continue_as(history: History, post: Call, successor: Call, end_s: float
             and call.end_s < successor.start_s
             for call in history.calls_by_release[successor.release_id]
         )
-        for drop in history.get_actions("drop")
+        for drop in history.list_drops_before_upgrade()
         if drop.start_s < end_s
     )
 

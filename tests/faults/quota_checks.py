@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from decimal import Decimal
 from itertools import product
 
+from tests.faults.decision_checks import iterate_posts_without_rows
 from tests.faults.history import History, is_rejected
 
 
@@ -44,7 +45,8 @@ def check_quota_charges(history: History) -> Iterator[str]:
                 for analyst in () if is_old else analysts - requesters[key]:
                     maximums[analyst][site] += history.get_cost([statistic_id])
                 requesters[key] |= analysts
-    lost_posts = history.list_rolled_back_posts()  # They can have paid without a release.
+    # They can have paid without a release.
+    lost_posts = [*history.list_rolled_back_posts(), *iterate_posts_without_rows(history)]
     lost_ids = {x for post in lost_posts for x in history.request_ids[post.request_number]}
     for post, site in product(lost_posts, history.site_samples):
         maximums[post.analyst][site] += history.get_cost(history.request_ids[post.request_number])

@@ -196,14 +196,14 @@ class Recorder:
                 break
             await asyncio.sleep(1)
         pending_count = await self._wait_for_pending_releases()
-        release_ids, query = [], ""
-        while query is not None:
-            page = await self._api.fetch_json(f"/v1/releases?limit=200{query}")
-            release_ids += [release["id"] for release in page["releases"]]
-            query = page["next"] and f"&before={page['next']}"
-        await self._read_releases(
-            list({**self._analysts.release_ids, **dict.fromkeys(release_ids)})
-        )
+        # The catalogue lists an unpublished release only once it has its document.
+        await self._read_releases(list(self._analysts.release_ids))
+        while True:
+            release_ids = await self._list_releases()
+            if not (new_ids := [x for x in release_ids if x not in self._analysts.release_ids]):
+                break
+            self._analysts.release_ids |= dict.fromkeys(new_ids)
+            await self._read_releases(new_ids)
         self._analysts.record_totals_calls()
         rosters = {
             roster_id: await self._api.fetch_json(f"/v1/rosters/{roster_id}")
@@ -214,6 +214,14 @@ class Recorder:
         await self._run_on_every_site(
             lambda steward: stewards.retry_command(lambda: steward.sample_ledger(is_final=True))
         )
+
+    async def _list_releases(self) -> list[str]:
+        release_ids, query = [], ""
+        while query is not None:
+            page = await self._api.fetch_json(f"/v1/releases?limit=200{query}")
+            release_ids += [release["id"] for release in page["releases"]]
+            query = page["next"] and f"&before={page['next']}"
+        return release_ids
 
     def _audit_sites(self) -> None:
         directories = [steward.site_directory for steward in self.stewards.values()]

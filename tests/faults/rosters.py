@@ -13,7 +13,6 @@ from stickystats.cluster.monitoring.status import get_cluster_status
 from stickystats.cluster.network import OperatorClient
 from stickystats.cluster.provisioning.groups import AUTHORITY_NAME
 from stickystats.coordinator.state.commands import UpdateSite
-from stickystats.coordinator.state.registry.overview import DatasetOverview
 from stickystats.runtime.config import COORDINATOR_GROUP
 from stickystats.runtime.net.rpc import RpcError
 from tests.faults import stewards
@@ -144,7 +143,7 @@ class Operator:
         with suppress(RpcError):
             dataset = self.client.get_dataset(DATASET)
             if self._unreachable_site:
-                self._end_waits_for_site(dataset)
+                self._confirm_sites()
             proposed = {site.name for site in dataset.sites if site.membership != "dropping"}
             if proposed != members:
                 self.client.change_roster(DATASET, [*members - proposed], [*proposed - members])
@@ -158,19 +157,11 @@ class Operator:
             return dataset.proposed_roster is None
         return False
 
-    def _end_waits_for_site(self, dataset: DatasetOverview) -> None:
+    def _confirm_sites(self) -> None:
         """Follow the runbook for a drop that waits for a site which will not answer."""
         statuses = get_cluster_status(self._coordinator_directory)
         if any("confirm-sites" in str(status.details.get("problems")) for status in statuses):
             self.client.confirm_sites()  # `action_lock` excludes a rollback of the coordinator.
-        if dataset.holding_releases:
-            start_s = self._writer.get_time_s()
-            try:
-                self.client.abandon_releases(dataset)
-            finally:
-                for release in dataset.holding_releases:
-                    end_s = self._writer.get_time_s()
-                    self._writer.write_event(Action("abandon", NETWORK, release.id, start_s, end_s))
 
     def _approve_offers(self, steward: stewards.Steward) -> None:
         with nullcontext() if steward.site == self._locked_site else steward.action_lock:

@@ -25,9 +25,11 @@ from stickystats.runtime.config import COORDINATOR_GROUP
 from tests.faults.analysts import NAMED_COHORT_WEIGHTS, RESTORE_WEIGHTS
 from tests.faults.backup_faults import BACKUP_FAULTS
 from tests.faults.checker import check_record
+from tests.faults.decision_faults import DECISION_FAULTS
 from tests.faults.deployment_faults import DEPLOYMENT_FAULTS
 from tests.faults.disks import inspect_disks
 from tests.faults.events import write_schema
+from tests.faults.history import is_charged
 from tests.faults.injector import CONCURRENT_FAULT_COUNT, FAULTS, Injector
 from tests.faults.machines import HOSTS, create_private_directory
 from tests.faults.record import (
@@ -49,7 +51,7 @@ from tests.support.network import Network, start_network
 from tests.support.organisations import add_site
 
 RECORD_NAME = "record"
-LONG_FAULTS = BACKUP_FAULTS | DEPLOYMENT_FAULTS
+LONG_FAULTS = BACKUP_FAULTS | DECISION_FAULTS | DEPLOYMENT_FAULTS
 MAX_PRINTED_VIOLATIONS = 5
 CALL_FAULT_RATE = 0.005
 REPLICA_COUNT = 3
@@ -147,6 +149,7 @@ def summarize_record(record: Record) -> dict[str, Counter]:
             documents=len(record.documents),
             pooled_posts=sum(x.status == 200 and x.request_number in pooled_numbers for x in calls),
             longest_gap_s=round(max((end - start for start, end in pairwise(times_s)), default=0)),
+            charged_refusals=sum(map(is_charged, calls)),
             estimates=len(record.select_events(Estimate)),
             disks=len(record.select_events(Disk)),
             ledger_samples=len(record.select_events(SiteSample)),

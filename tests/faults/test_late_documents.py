@@ -5,7 +5,6 @@ The disks are current, so none of the limits of a rollback applies.
 
 import json
 from contextlib import contextmanager
-from decimal import Decimal
 
 from stickystats.coordinator.state import commands
 from stickystats.protocol.document import expand_document
@@ -24,12 +23,15 @@ QUOTA = "0.005"  # The cost of one count.
 DROPPED_SITE = SITE_NAMES[2]
 
 
-def request_count(coordinator, output, min_age=1, key="key"):
+def build_count_command(coordinator, output, min_age, key):
     cost = {"rho": QUOTA} if output == "pooled" else {"epsilon": "0.1"}
     statistic = {"kind": "count", "where": f"age >= {min_age}"} | cost
     body = {"dataset": DATASET, "output": output, "statistics": [statistic]}
-    command = build_admit_command(coordinator, body, "ada", key)
-    return coordinator.apply_command(command).release_id
+    return build_admit_command(coordinator, body, "ada", key)
+
+
+def request_count(coordinator, output, key="key"):
+    return coordinator.apply_command(build_count_command(coordinator, output, 1, key)).release_id
 
 
 def get_site_values(stored_document):
@@ -47,9 +49,6 @@ def drop_site_after_reboot(output):
     coordinator.apply_command(commands.ConfirmSites(()))
     coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
     coordinator.approve_offers()
-    if output == "pooled":
-        roster_id = coordinator.dataset.proposed_roster_id
-        coordinator.apply_command(commands.AbandonReleases(DATASET, roster_id, (release_id,)))
     finish_repair(coordinator)
     assert coordinator.read_document(release_id) is None
     yield coordinator, release_id
@@ -66,18 +65,20 @@ def test_late_document_charges_no_site_and_no_quota_again():
     assert get_quota_charges(coordinator, "ada") == [QUOTA]
 
 
-def test_late_document_of_an_abandoned_release_overspends_no_quota():
+def test_late_document_of_a_pooled_release_overspends_no_quota():
     with drop_site_after_reboot("pooled") as (coordinator, release_id):
-        assert get_quota_charges(coordinator, "ada") == ["0"]
-        assert coordinator.read_document(request_count(coordinator, "pooled", 3, "other key"))
+        assert get_quota_charges(coordinator, "ada") == [QUOTA]
+        command = build_count_command(coordinator, "pooled", 3, "other key")
+        assert coordinator.submit(command).refusal.code == "quota_exceeded"
     assert coordinator.read_document(release_id)
-    assert Decimal(*get_quota_charges(coordinator, "ada")) <= Decimal(QUOTA)
+    assert get_quota_charges(coordinator, "ada") == [QUOTA]
 
 
-def test_late_document_and_its_successor_have_the_same_values():
+def test_late_document_and_the_release_of_the_remaining_sites_have_the_same_values():
     with drop_site_after_reboot("sites") as (coordinator, release_id):
-        successor_id = coordinator.machine.get_release(release_id).release_id
-        successor = coordinator.read_document(successor_id)
-    assert coordinator.read_document(successor_id) == successor
+        retry_id = request_count(coordinator, "sites", key="other key")
+        retry = coordinator.read_document(retry_id)
+    assert coordinator.read_document(retry_id) == retry
     values = get_site_values(coordinator.read_document(release_id))
-    assert values.pop(DROPPED_SITE) and values == get_site_values(successor)
+    assert values.pop(DROPPED_SITE) and values == get_site_values(retry)
+    assert get_quota_charges(coordinator, "ada") == [QUOTA]

@@ -4,7 +4,7 @@ import pytest
 
 from tests.faults.history import History
 from tests.faults.pooled_checks import is_raised_threshold_refusal
-from tests.faults.record import NETWORK, Action, Call, Catalogue, Record, Request
+from tests.faults.record import NETWORK, Action, Call, Catalogue, Fault, Record, Request
 
 SITE, RELEASE_ID = "site-01", "ab" * 32
 DETAIL = "the pooled release has max_colluding=0, and the steward requires 1"
@@ -32,6 +32,7 @@ ROSTER_CHANGE, DROP = (
 REDIRECT = Call("GET", "ada", "url", 107, 108, 308, release_id="cd" * 32, fields={"id": RELEASE_ID})
 FIRST_REFUSAL = [create_post(50), create_change(52), create_refusal(55)]
 LOSS = Action("lost_log", NETWORK, "", 98, 104)
+UPGRADE = Fault("upgrade from 0.6.0", [], 200, 201)
 ACCEPTED_CASES = {
     "poll_after_a_lost_post": [*FIRST_REFUSAL, LOSS, POST, REFUSAL],
     "poll": [POST, CHANGE, REFUSAL],
@@ -41,13 +42,14 @@ ACCEPTED_CASES = {
     "repeated_poll": [*FIRST_REFUSAL, REFUSAL],
     "poll_of_earlier_release": [*FIRST_REFUSAL, create_post(100, "cd" * 32), REFUSAL],
     "equal_value_for_a_new_roster": [create_change(90), ROSTER_CHANGE, POST, CHANGE, REFUSAL],
-    "successor": [create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL],
+    "successor": [UPGRADE, create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL],
 }
 REJECTED_CASES = {
+    "successor_without_an_upgrade": [create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL],
     "post_after_a_rollback": [*FIRST_REFUSAL, LOSS, create_refusal(method="POST")],
     "poll_of_post_after_a_rollback": [*FIRST_REFUSAL, LOSS, create_post(106), REFUSAL],
     "resent_successor": [
-        *(create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL),
+        *(UPGRADE, create_post(100, "cd" * 32), CHANGE, DROP, REDIRECT, REFUSAL),
         *(create_post(120), create_refusal(130)),
     ],
     "no_change": [POST, REFUSAL],

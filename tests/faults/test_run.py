@@ -19,11 +19,10 @@ from tests.faults.checker import (
     CHECKS,
     check_documents_are_complete,
     check_record,
-    check_requests_publish_once,
 )
 from tests.faults.history import History
 from tests.faults.injector import FAULTS
-from tests.faults.ledger_checks import check_charges_match_documents, check_ledgers_lose_nothing
+from tests.faults.ledger_checks import check_charges_match_documents
 from tests.faults.record import (
     NETWORK,
     Action,
@@ -160,7 +159,7 @@ def refund_charge(record):
     record.events.append(replace(sample, start_s=LATER_S, changes=changes))
 
 
-def refund_reopened_charge(record, other_snapshot="current", other_refund_s=LATER_S + 8):
+def refund_charge_after_a_rollback(record):
     """Append a request that SITE charged, and refunded after a rollback. OTHER_SITE refunds too."""
     request = Request(10**6, [{"kind": "count", "where": "age = 7", "rho": "0.123"}])
     fields = {"start_s": LATER_S + 2, "end_s": LATER_S + 3, "request_number": request.number}
@@ -173,19 +172,11 @@ def refund_reopened_charge(record, other_snapshot="current", other_refund_s=LATE
     for site, snapshot, state, time_s in [
         (SITE, "current", "charged", LATER_S + 4),
         (SITE, "current", "refunded", LATER_S + 7),
-        (OTHER_SITE, other_snapshot, "refunded", other_refund_s),
+        (OTHER_SITE, "current", "refunded", LATER_S + 8),
     ]:
         draw = get_draw_id(history.lineage, snapshot, statistic_id).hex()
         budget, changes = history.site_samples[site][-1].budget, {draw: (snapshot, "0.123", state)}
         record.events.append(SiteSample(site, time_s, time_s, budget, changes))
-
-
-def refund_charge_after_earlier_refund(record):
-    refund_reopened_charge(record, other_refund_s=LATER_S + 1)
-
-
-def refund_charge_with_refund_on_other_snapshot(record):
-    refund_reopened_charge(record, other_snapshot="previous")
 
 
 def redraw_noise(record):
@@ -410,6 +401,11 @@ def redirect_without_drop(record):
     add_later_call(record, get_probe(record), method="GET", status=308, fields=fields)
 
 
+def redirect_at_a_drop(record):
+    record.events.append(Action("drop", SITE, "", 0.0, LATER_S))
+    redirect_without_drop(record)
+
+
 def accept_revoked_token(record):
     get_probe(record).has_revoked_token = True
 
@@ -537,11 +533,35 @@ def charge_rejected_request_before_a_rollback(record):
     charge_lost_request(record, status=401)
 
 
-def publish_successor_of_a_published_release(record):
-    """No client reads the probe before the drop, but one reads a later release of the catalogue."""
+def publish_successor_after_a_reboot(record):
     publish_successor_too(record, reboot_end_s=LATER_S)
-    (catalogue,) = record.select_events(Catalogue)
-    catalogue.release_ids.reverse()
+
+
+def add_charged_refusal(record, **fields):
+    """Add a poll of the probe's release, and a drop, while its POST waits."""
+    probe = get_probe(record)
+    fields |= {"code": "roster_changed", "sites": [SITE], "is_charged": True}
+    interval_s = (probe.start_s, (probe.start_s + probe.end_s) / 2)
+    call = Call("GET", "admin", probe.url, *interval_s, 409, release_id=probe.release_id)
+    record.events += [Action("drop", SITE, "", *interval_s), replace(call, fields=fields)]
+
+
+def withhold_document_of_a_charged_release(record):
+    add_charged_refusal(record)
+    record.events[-1].release_id = "unpublished"
+
+
+def reopen_charged_release(record):
+    add_charged_refusal(record)
+    add_later_call(record, record.events[-1], status=202, fields={})
+
+
+def offer_request_on_another_snapshot(record):
+    def edit(document):
+        document["snapshot"], document["sites"][1]["snapshot"] = "00" * 32, "newer"
+
+    add_later_call(record, edit_document(record, edit), method="GET", release_id="retry")
+    add_charged_refusal(record, request={"snapshot": "00" * 32})
 
 
 def ignore_pin_after_a_drop(record):
@@ -703,8 +723,7 @@ EXPECTED_CHECKS = {
     change_bytes: "P2 check_saved_releases_stay_identical",
     lose_release: "P2 check_saved_releases_stay_identical",
     refund_charge: "P2 check_ledgers_lose_nothing",
-    refund_charge_after_earlier_refund: "P2 check_ledgers_lose_nothing",
-    refund_charge_with_refund_on_other_snapshot: "P2 check_ledgers_lose_nothing",
+    refund_charge_after_a_rollback: "P2 check_ledgers_lose_nothing",
     redraw_noise: "P3 check_draws_are_sticky",
     rebind_key: "P3 check_idempotency_keys",
     publish_hedged_copy: "P3 check_requests_publish_once",
@@ -741,7 +760,11 @@ EXPECTED_CHECKS = {
     use_stale_snapshot: "P8 check_snapshot_order",
     charge_lost_request_on_another_snapshot: "P4 check_charges_match_documents",
     charge_rejected_request_before_a_rollback: "P4 check_charges_match_documents",
-    publish_successor_of_a_published_release: "P3 check_requests_publish_once",
+    publish_successor_after_a_reboot: "P3 check_requests_publish_once",
+    withhold_document_of_a_charged_release: "P4 check_decisions_are_final",
+    reopen_charged_release: "P4 check_decisions_are_final",
+    offer_request_on_another_snapshot: "P4 check_retries_keep_snapshots",
+    redirect_at_a_drop: "P8 check_roster_order",
     refuse_for_a_drift_after_an_answered_request: "P4 check_refusals_have_a_cause",
     refuse_for_drift_during_a_store_loss: "P4 check_refusals_have_a_cause",
     charge_another_cost_for_a_margin: "P3 check_draws_are_sticky",
@@ -785,16 +808,10 @@ def test_checker_rejects_a_doctored_record(original_record, doctor_record):
     assert name in check_record(record, None, checks)
 
 
-def test_checker_accepts_a_reopened_charge_that_another_site_refunded(original_record):
+def test_checker_accepts_a_charged_refusal_that_precedes_its_document(original_record):
     record = copy.deepcopy(original_record)
-    refund_reopened_charge(record)
-    assert list(check_ledgers_lose_nothing(History(record))) == []
-
-
-def test_checker_accepts_a_document_and_its_successor_after_a_reboot(original_record):
-    record = copy.deepcopy(original_record)
-    publish_successor_too(record, reboot_end_s=LATER_S)
-    assert list(check_requests_publish_once(History(record))) == []
+    add_charged_refusal(record, request={"snapshot": get_probe_document(record)["snapshot"]})
+    assert check_record(record, None) == {}
 
 
 def test_checker_accepts_a_pooled_charge_under_the_roster_before_a_drop(original_record):
