@@ -354,8 +354,9 @@ def test_each_cases_axis_has_its_own_name(page, network):
     assert list(download_csv(page)[0])[:3] == expected_names
 
 
-def test_abandoned_release_is_not_shown_as_free(page, network):
-    problem = {"status": 409, "code": "roster_changed", "detail": "the sites keep their charge"}
+@pytest.mark.parametrize("code", ["roster_changed", "snapshot_retired", "rolled_back"])
+def test_charged_release_is_not_shown_as_free(page, network, code):
+    problem = {"status": 409, "code": code, "detail": "they keep their charge", "is_charged": True}
     response = {"body": json.dumps(problem), "content_type": "application/problem+json"}
     page.route("**/v1/releases/*?wait=*", lambda route: route.fulfill(status=409, **response))
     sign_in(page, f"{network.url}/#/releases/{'0' * 64}", network.token)

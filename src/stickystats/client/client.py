@@ -36,6 +36,7 @@ from stickystats.client.errors import (
     RateLimited,
     ReleasePending,
     RolledBack,
+    RosterChanged,
     Unavailable,
     UnsupportedFormat,
 )
@@ -521,6 +522,10 @@ class Client:
                     raise ReleasePending(pending.id, pending.waiting_for) from error
                 advice = f"release {pending.id} was pending, and `get_release` resumes the wait"
                 error.release_id, error.args = pending.id, (f"{error}; {advice}",)
+                raise
+            except RosterChanged as error:
+                if error.is_charged and pending is not None:
+                    error.release_id = pending.id  # It gets a document once its sites connect.
                 raise
             if body is not None:
                 requested = match_statistics(body, response.headers.get(AXIS_INDEXES_HEADER))

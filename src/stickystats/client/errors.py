@@ -58,7 +58,7 @@ class ApiError(ClientError):
     code = "error"
     earlier: EarlierRelease | None = None  # Of a refusal, if the request has a saved answer.
     is_charged = False  # The release was decided, so it has cost quota, but has no document.
-    release_id: str | None = None  # Of an accepted release whose poll failed.
+    release_id: str | None = None  # Of an accepted release whose poll failed, or a charged one.
 
     def __init__(self, detail: str, status: int = 0, sites: Sequence[str] = ()) -> None:
         super().__init__(detail)
@@ -159,6 +159,7 @@ class _Problem(msgspec.Struct):
     detail: str
     sites: tuple[str, ...] = ()
     earlier: EarlierRelease | None = None
+    id: str | None = None
     is_charged: bool = False
     request: dict[str, Any] | None = None
 
@@ -182,6 +183,7 @@ def decode_problem(status: int, body: bytes) -> ApiError:
     error_class = _ERROR_CLASSES.get(problem.code, Refused if status == 409 else ApiError)
     error = error_class(problem.detail, status, problem.sites)
     error.code, error.earlier, error.is_charged = problem.code, problem.earlier, problem.is_charged
+    error.release_id = problem.id
     if isinstance(error, RosterChanged):
         error.request = problem.request
     return error

@@ -1,5 +1,6 @@
 """Options and error handling shared by the commands that call the HTTP API."""
 
+import json
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ import typer
 
 from stickystats.cli.common.messages import escape_controls, print_error
 from stickystats.client.client import CONFIG_VARIABLE, Client, print_progress
-from stickystats.client.errors import ApiError, ClientError, Refused, ReleasePending
+from stickystats.client.errors import ApiError, ClientError, Refused, ReleasePending, RosterChanged
 from stickystats.client.resources import Pending
 
 EXIT_ERROR = 1
@@ -56,4 +57,7 @@ def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator
     except ClientError as error:
         code = f"{error.code}: " if isinstance(error, ApiError) else ""
         print_error(f"{code}{error}")
+        if isinstance(error, RosterChanged) and error.request is not None:
+            advice = "to ask the remaining sites, pass the next line to `stickystats release -`"
+            print(advice, json.dumps(error.request), sep="\n", file=sys.stderr)
         raise typer.Exit(EXIT_REFUSED if isinstance(error, Refused) else EXIT_ERROR) from None

@@ -8,11 +8,13 @@ const RETRY_DELAY_MS = 1000;
 const POLL_INTERVAL_MS = 2000;
 
 class ApiError extends Error {
-  constructor({ status, code, detail, earlier }) {
+  constructor({ status, code, detail, earlier, is_charged, request }) {
     super(detail);
     this.status = status;
     this.code = code;
     this.earlier = earlier;
+    this.isCharged = Boolean(is_charged);
+    this.request = request;
     this.isTransient = code === "unavailable" || code === "rate_limited";
   }
 }

@@ -26,6 +26,7 @@ import { applyWording, createSummary, getOwnNames, loadWording, matchStatistics 
 import { findReleaseId, waitForDocument } from "./pending.js";
 import { createIntervalFetcher } from "./quantity.js";
 import { createRefinement } from "./refinement.js";
+import { renderRefusal } from "./refusal.js";
 import { convertToMargins, fetchSavedRequest } from "./request.js";
 import { ResultView } from "./result.js";
 import { verifyDocument } from "./verification.js";
@@ -165,12 +166,7 @@ export async function showRelease(container, context) {
     ({ blob, missingSites } = await waitForDocument(container, context));
   } catch (error) {
     if (error.status !== REFUSED_STATUS) throw error;
-    // The operator can abandon a charged release, so the detail of that code states the cost.
-    const summary =
-      error.code === "roster_changed" ? "A site left the roster." : "Nothing was charged for it.";
-    const title = error.code === "cancelled" ? "Cancelled request" : "Refused request";
-    const heading = createHeading(title, summary);
-    return setChildren(container, heading, createError(error));
+    return setChildren(container, renderRefusal(error, context));
   }
   const release = await parseDocument(blob);
   const paths = [`/v1/releases?id=${release.id}`, `/v1/rosters/${release.roster}`];
