@@ -12,7 +12,8 @@ from stickystats.coordinator.state.calls import apply_call
 from stickystats.coordinator.state.model import Outcome
 from stickystats.protocol.messages import Refusal
 from stickystats.site.state.commands import PrepareAttempt
-from tests.site.test_ledger import ROSTER_ID, RandomHistory, RecordStore
+from tests.simulation.direct import MemoryRecords
+from tests.site.test_ledger import ROSTER_ID, RandomHistory
 from tests.support.coordinator_log import SITES, CoordinatorLog
 
 pytestmark = pytest.mark.xfail(
@@ -56,7 +57,7 @@ def test_free_repeats_with_new_idempotency_keys_do_not_grow_the_coordinator():
 
 
 def test_refused_calls_do_not_grow_the_coordinator():
-    state, records = CoordinatorLog().machine.state, RecordStore()
+    state, records = CoordinatorLog().machine.state, MemoryRecords()
     outcome = Outcome(refusal=Refusal("budget_exceeded", ""))
 
     def refuse_call(number):

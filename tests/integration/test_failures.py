@@ -1,33 +1,21 @@
 """Releases while replicas are killed, paused and restarted (P1, P2, P3, P6, P7)."""
 
-import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
-from functools import partial
 
-import msgspec
 import pytest
 
 from stickystats.client.errors import ReleasePending
-from stickystats.coordinator.server.service import SUBMIT_METHOD
-from stickystats.coordinator.state.commands import Call, ProposeRoster
-from stickystats.protocol.messages import encode
-from stickystats.runtime.config import load_group_config
-from stickystats.runtime.net.rpc import GroupClient
-from stickystats.site.state.commands import PinRoster
-from stickystats.steward.client import StewardClient
 from tests.support.api import (
     build_count,
     check_answers,
     check_charged,
     check_pending,
     check_problem,
-    fetch_roster,
     map_concurrently,
     wait_until_ready,
 )
-from tests.support.drops import stall_decided_release
 from tests.support.network import wait_until
 
 
@@ -115,33 +103,6 @@ def test_long_poll_returns_a_later_refusal(network):
         for poll in polls:
             assert check_problem(poll.result(), 409, "data_drift")["sites"] == ["site-02"]
     check_charged(network, "0")
-
-
-def test_superseded_release_redirects(network):
-    statistics, client = [build_count(7)], network.create_client()
-    send_request = partial(network.request_release, statistics, wait_s=0)
-    old_id = stall_decided_release(network, "site-02", send_request).json()["id"]
-    network.kill_node(*network.get_names("site-02"))
-    roster = fetch_roster(network)
-
-    async def propose_roster():
-        async with GroupClient(load_group_config(network.directory / "coordinator")) as group:
-            await group.call_leader(
-                SUBMIT_METHOD, encode((ProposeRoster("patients", ("site-01",)), Call(b"id"))), 30
-            )
-
-    with ThreadPoolExecutor() as executor, StewardClient(network.directory / "site-01") as steward:
-        waiting_post = executor.submit(network.request_release, statistics)
-        asyncio.run(propose_roster())
-        new_roster = msgspec.structs.replace(roster, version=2, members=roster.members[:1])
-        steward.submit_command(PinRoster("patients", new_roster))
-        saved = waiting_post.result()
-    assert [site["name"] for site in saved.json()["sites"]] == ["site-01"]
-    redirect = network.get_release(old_id)
-    assert redirect.status == 308
-    assert network.call_api("GET", redirect.headers["Location"]).body == saved.body
-    assert client.get_release(old_id).document == saved.body
-    assert network.get_budget("site-01")["charged"] == "0.01"
 
 
 def test_replica_without_a_quorum_is_unavailable(network):

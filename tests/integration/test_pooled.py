@@ -3,7 +3,6 @@
 import json
 from contextlib import closing
 from decimal import Decimal
-from functools import partial
 
 import numpy as np
 import pytest
@@ -23,7 +22,6 @@ from tests.support.api import (
     check_problem,
     create_analyst,
 )
-from tests.support.drops import stall_decided_release
 from tests.support.network import run_command, start_network, wait_until
 from tests.support.oracle import Oracle
 from tests.support.organisations import add_site, approve_all, get_operator, list_approvals
@@ -249,42 +247,26 @@ def test_added_site_counts_as_colluding_until_every_steward_sets_the_number_agai
         assert result["definition"]["pooled"]["max_colluding"] == expected
 
 
-@pytest.mark.parametrize("phase", ["undecided", "abandoned", "finished"])
-def test_drop_never_draws_a_pooled_release_again(create_network, phase):
+def test_drop_refuses_an_undecided_pooled_release_at_no_cost(create_network):
     network, statistics = create_network(**OPTIONS), [build_count(44)]
     remaining, key = network.sites[:3], {"Idempotency-Key": "k"}
     network.publish_all()
     allow_pooled_output(network, 1)
-    send_request = partial(post_request, network, statistics, "/v1/releases?wait=0", key)
-    if phase == "undecided":
-        network.pause_node("site-04-r1")
-        old_id = check_pending(send_request())["id"]
-        wait_until(lambda: network.get_budget("site-01")["reserved"] == "0.01")
-    else:
-        old_id = stall_decided_release(network, "site-04", send_request).json()["id"]
+    network.pause_node("site-04-r1")
+    old_id = check_pending(post_request(network, statistics, "/v1/releases?wait=0", key))["id"]
+    wait_until(lambda: network.get_budget("site-01")["reserved"] == "0.01")
     network.kill_node("site-04-r1")
-    change_roster(network, remaining, dropped=["site-04"])
     command = ("network", "roster", network.directory / "coordinator", "--dataset", "patients")
-    assert (old_id in run_command(*command).stdout) == (phase != "undecided")
-    if phase == "finished":
-        network.start_node("site-04-r1")
-        check_totals(network, statistics, network.get_release(old_id))
-    else:
-        result = run_command(*command, "--abandon", "--yes", "--json", check=False)
-        if phase == "abandoned":
-            assert "loses up to rho 0.01" in result.stderr
-            assert json.loads(result.stdout)["proposed_roster"] is None
-        else:
-            assert result.returncode and "no release holds" in result.stderr
-        check_problem(network.get_release(old_id), 409, "roster_changed")
-    wait_until(lambda: len(fetch_dataset(network)["sites"]) == 3)
+    assert old_id not in run_command(*command, "--drop", "site-04").stderr
+    change_roster(network, remaining)
+    problem = check_problem(network.get_release(old_id), 409, "roster_changed")
+    assert problem.keys().isdisjoint({"is_charged", "request"})
     network.sites = remaining
-    charged = Decimal("0" if phase == "undecided" else "0.01")
-    check_charged(network, charged)
+    check_charged(network, "0")
     response = post_request(network, statistics, headers=key)
     check_totals(network, statistics, response)
-    assert (response.json()["id"] == old_id) == (phase == "finished")
-    check_charged(network, charged + Decimal("0" if phase == "finished" else "0.01"))
+    assert response.json()["id"] != old_id
+    check_charged(network, "0.01")
 
 
 def run_policy_command(network, *options):

@@ -147,26 +147,31 @@ def test_drop_of_a_dead_site_refuses_undecided_releases_at_no_cost(network):
         operator.change_roster("people", added_sites=["site-03"])
 
 
-def test_replacing_a_site_finishes_decided_releases_without_the_added_one(network):
-    send_request = partial(network.request_release, [ages.create_new_count()], wait_s=0)
-    pending = stall_decided_release(network, "site-03", send_request)
+def test_replacing_a_site_charges_only_the_added_one_for_a_decided_release(network):
+    statistic = ages.create_new_count()
+    send_request = partial(network.request_release, [statistic], wait_s=0)
+    release_id = stall_decided_release(network, "site-03", send_request).json()["id"]
     add_site(network, "site-04")
     get_operator(network).change_roster("people", ["site-04"], ["site-03"])
     approve_all(network.directory / "site-04", ages.BUDGET)
     ages.publish_rows(network, "site-04", "s1", 40)
     approve_all(network.directory / "site-02")
     directory = network.directory / "site-01"
-    proposed, transitional = list_approvals(directory)
-    assert transitional.is_transitional and not proposed.is_transitional
+    (proposed,) = list_approvals(directory)
     steward.approve_offer(directory, proposed.digest)
-    assert get_pending_steps(network) == {"site-01": ["approve roster"]}
-    steward.approve_offer(directory, transitional.digest)
 
+    sites = ["site-01", "site-02", "site-04"]
     with network.create_client() as client:
-        release = client.get_release(pending.json()["id"])
-        assert list(release.verify().site_names) == ["site-01", "site-02"]
-    assert list(ages.request_new_counts(network)) == ["site-01", "site-02", "site-04"]
+        with pytest.raises(RosterChanged) as refusal:
+            client.get_release(release_id)
+        assert refusal.value.is_charged
+        assert list(client.release(**refusal.value.request).verify().site_names) == sites
+    charges = {parse_amount(network.get_budget(site)["charged"]) for site in sites}
+    assert charges == {parse_amount(statistic["epsilon"])}
+    assert list(ages.request_new_counts(network)) == sites
     network.resume_node("site-03-r1")
+    wait_until(lambda: network.get_release(release_id).status == 200)
+    assert list(ages.get_counts(network.get_release(release_id))) == network.sites
 
 
 def test_forced_removal_delays_releases_until_the_site_is_dropped(network):

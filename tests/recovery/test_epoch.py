@@ -32,6 +32,7 @@ def test_old_disks_finish_a_release_whose_commit_a_site_proves(gated_network):
     roll_back_group(network, disks)
     network.start_node(f"{LAST_SITE}-r1")
     network.start_all()
+    wait_until(lambda: network.get_release(release_id).status not in (202, 503))
     assert network.get_release(release_id).status == 200
     assert list_accounts(network) == {("0.6", "0")}
 

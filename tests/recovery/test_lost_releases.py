@@ -118,8 +118,10 @@ def test_repair_names_an_absent_site_and_continues_when_it_connects(network):
     roll_back_group(network, disks)
     result = run_command("network", "repair", directory, check=False)
     assert result.returncode == 1
-    cause = "these sites must be connected and serving: site-02"
-    assert f"5 releases are not recovered: {cause}" in result.stdout
+    assert "site-02 must be connected and serving" in result.stdout
+    for _, _, document in releases:
+        response = network.get_release(json.loads(document)["id"], 0)
+        assert response.status == 503 and "site-02" in response.json()["detail"]
     run_command("cluster", "reconcile", network.directory / "site-01")
     assert network.request_release([ages.create_new_count()], 0).status == 503
     network.start_node("site-02-r1")

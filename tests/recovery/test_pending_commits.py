@@ -95,13 +95,11 @@ def test_recovery_of_a_dropped_pooled_release_stays_within_the_quota(gated_netwo
     def is_drop_active():
         for site in ("site-01", "site-02"):
             approve_all(network.directory / site)
-        options = ("--dataset", network.dataset, "--abandon", "--yes")
-        run_command("network", "roster", network.directory / "coordinator", *options, check=False)
         return not operator.get_dataset(network.dataset).proposed_roster
 
     wait_until(is_drop_active)
     response = network.request_release([{"kind": "count", "rho": "0.7"}], token=token)
-    assert response.status in (200, 409), response.body
+    assert (response.status, response.json()["code"]) == (409, "quota_exceeded")
     network.start_node(f"{LAST_SITE}-r1")
     repair_command = ("cluster", "reconcile", network.directory, "--repair")
     wait_until(lambda: run_command(*repair_command, check=False).returncode == 0)
@@ -129,7 +127,7 @@ def test_restore_keeps_the_quota_charge_of_a_dropped_site(gated_network, tmp_pat
         commit_without_last_site(network, gates, token, statistics=statistics)
         change_roster(["site-01"], [], ["site-02", LAST_SITE])
         gates[LAST_SITE].set()
-        change_roster(["site-01"], ["site-02"], [])  # Waits for the settlement.
+        change_roster(["site-01"], ["site-02"], [])
         assert network.request_release([{"kind": "count", "rho": "0.1"}]).status == 200
     repair_command = ("cluster", "reconcile", network.directory, "--repair")
     wait_until(lambda: run_command(*repair_command, check=False).returncode == 0)

@@ -65,7 +65,9 @@ def test_saved_release_is_published_once_the_restored_site_has_its_rows(network)
     wait_until(lambda: network.get_budget("site-02")["charged"] == "100")
 
     restore_groups(network, SITE)
-    assert "reserve epsilon 100 for 1 draws" in run_site_command(network, "restore").stdout
+    assert "charge epsilon 100 for 1 draws" in run_site_command(network, "restore").stdout
+    budget = network.get_budget(SITE)
+    assert (budget["charged"], budget["reserved"]) == ("100", "0")
     release_id = response.json()["id"]
     assert network.get_release(release_id, wait_s=1).status == 202
     ages.publish_rows(network, SITE, "s1", 10)
