@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
+from stickystats.coordinator.api.endpoints.saved_releases import create_retry_job
 from stickystats.coordinator.api.messages import ApiRequest
 from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.state import commands
@@ -151,6 +152,16 @@ class CoordinatorLog(Replayer):
         """Admit a count with the fields of `statistic`, through the API's parser."""
         body = {"dataset": DATASET, "statistics": [{"kind": "count"} | statistic]} | fields
         return self.submit_command(build_admit_command(self, body, analyst, key))
+
+    def admit_decided_count(self, statistic, *arguments, **fields):
+        release_id = self.admit_count(statistic, *arguments, **fields).release_id
+        self.decide_release(release_id)
+        return release_id
+
+    def create_retry_body(self, release_id, get_vocabulary={}.get):
+        """Return the `request` of the 409 answer for a decided release that a drop has closed."""
+        job = create_retry_job(self.machine, self.machine.get_release(release_id), get_vocabulary)
+        return json.loads(job())
 
     def get_final_release(self, release_id, analyst=ADMINISTRATOR):
         return self.machine.get_release(follow_analyst(self.machine.archive, release_id, analyst))

@@ -14,7 +14,6 @@ from stickystats.coordinator.api.parsing import BodyParser
 from stickystats.coordinator.api.responses import Problem
 from stickystats.coordinator.state.commands import SetToken
 from stickystats.coordinator.state.model import Refused
-from stickystats.coordinator.state.redirects import follow_analyst
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog
 
@@ -60,22 +59,17 @@ def post_with_key(log, statistic, wait_for_release_change, take_barrier=None, ch
     queues = SimpleNamespace(run_job=AsyncMock(side_effect=lambda _, size, job, **options: job()))
     waiting_sites = AsyncMock(**{"fetch_sites.return_value": []})
     parser = BodyParser(backend, queues)
-    handlers = releases.ReleaseHandlers(backend, authenticator, waiting_sites, parser)
+    handlers = releases.ReleaseHandlers(
+        backend, authenticator, waiting_sites, parser, queues, {}.get
+    )
     body = json.dumps({"dataset": DATASET, "statistics": [statistic]}).encode()
     return asyncio.run(handlers.create_release(ApiRequest("", b"ada", {}, {}, "key", body)))
 
 
 @pytest.mark.parametrize("statistic", [STATISTIC, {"kind": "count", "margin": 10}])
-@pytest.mark.parametrize("is_superseded", [False, True])
-def test_key_of_a_post_that_gets_the_document_stays_bound(log, statistic, is_superseded):
+def test_key_of_a_post_that_gets_the_document_stays_bound(log, statistic):
     def publish_release(release_id):
-        if is_superseded:
-            log.decide_release(release_id)
-            log.change_roster(SITES[:-1])
-            log.finish_roster_change()
-        final_id = follow_analyst(log.machine.archive, release_id, ADMINISTRATOR)
-        assert (final_id != release_id) == is_superseded
-        log.publish_release(final_id)
+        log.publish_release(release_id)
         return True
 
     response = post_with_missed_refusal(log, statistic, publish_release)
@@ -94,19 +88,15 @@ def test_post_that_would_end_with_202_gets_its_refusal(log):
     assert log.admit_count({"kind": "count", "rho": "2"}, "ada", "key").refusal is None
 
 
-def test_key_of_a_post_that_ends_with_202_for_a_successor_stays_bound(log):
-    def supersede_release(release_id):
-        if log.requests[release_id].is_decided:
-            return False
+def test_post_that_ends_with_a_drop_gets_the_charged_refusal(log):
+    def drop_site(release_id):
         log.decide_release(release_id)
         log.change_roster(SITES[:-1])
-        log.finish_roster_change()
         return True
 
-    response = post_with_missed_refusal(log, STATISTIC, supersede_release)
-    assert response.status == 202
-    log.rotate_snapshot("site-a", "s1")
-    assert [log.admit_count(STATISTIC, "ada", "key").release_id] == list(log.requests)
+    with pytest.raises(Problem) as error:
+        post_with_missed_refusal(log, STATISTIC, drop_site)
+    assert error.value.code == "roster_changed" and error.value.request_body
 
 
 @pytest.mark.parametrize("is_expanded", [False, True])

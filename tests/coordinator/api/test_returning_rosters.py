@@ -5,7 +5,6 @@ import pytest
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.privacy.amounts import parse_amount
 from tests.coordinator.api.test_margins_after_drops import (
-    OTHER_SITE,
     ROTATING_SITE,
     approve_active_roster,
     build_command,
@@ -54,21 +53,21 @@ def test_estimate_names_a_precise_answer_from_before_the_drop(log):
 
 
 @pytest.mark.parametrize("earlier_site_counts", [(), (2, 3)])
-def test_pinned_repeat_keeps_the_release_that_finished_through_a_drop(log, earlier_site_counts):
+def test_retry_of_a_decided_release_keeps_its_id_after_the_site_returns(log, earlier_site_counts):
     pin = log.dataset.network_snapshot_id.hex()
     change_rosters(log, *earlier_site_counts)
-    log.decide_release(log.submit_command(build_command(log, EVERYBODY, snapshot=pin)).release_id)
+    old_id = log.admit_decided_count(EVERYBODY, snapshot=pin)
     change_rosters(log, 2)
-    release_id, _ = publish_counts(log, EVERYBODY, snapshot=pin)
+    assert log.admit_count(EVERYBODY, snapshot=pin).release_id == old_id
+    retry_pin = log.create_retry_body(old_id)["snapshot"]
+    release_id, cost = publish_counts(log, EVERYBODY, snapshot=retry_pin)
+    assert (release_id != old_id, cost) == (True, 0)
     change_rosters(log, 3)
-    assert publish_counts(log, EVERYBODY, snapshot=pin) == (release_id, 0)
-    assert estimate_count(log, EVERYBODY, snapshot=pin)["id"] == release_id.hex()
-    assert log.dataset.get_charged_amount(SITES[2]) == 0
-    current_pin = log.dataset.network_snapshot_id.hex()
-    full_id, _ = publish_counts(log, EVERYBODY, snapshot=current_pin)
-    assert release_id != full_id == publish_counts(log, EVERYBODY)[0]
-    assert log.dataset.get_charged_amount(SITES[2]) == log.dataset.get_charged_amount(OTHER_SITE)
-    assert publish_counts(log, EVERYBODY, snapshot=pin) == (release_id, 0)
+    assert publish_counts(log, EVERYBODY, snapshot=retry_pin) == (release_id, 0)
+    assert estimate_count(log, EVERYBODY, snapshot=retry_pin)["id"] == release_id.hex()
+    assert log.admit_count(EVERYBODY, snapshot=pin).release_id == old_id
+    assert publish_counts(log, EVERYBODY)[1] == 0
+    assert {log.dataset.get_charged_amount(site) for site in SITES} == {parse_amount("1")}
 
 
 def test_release_of_an_equal_roster_names_the_site_that_is_now_missing(log):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stickystats.coordinator.api.endpoints.saved_releases import create_request_job
 from stickystats.coordinator.state.commands import ExtendSchema
 from stickystats.coordinator.state.registry.schemas import list_used_schemas
+from stickystats.query.errors import TooLarge
 from stickystats.query.schema.model import decode_schema, encode_schema
 from tests.coordinator.api.test_request_forms import EVENT_TABLE
 from tests.simulation.fixtures import DATASET
@@ -81,32 +82,36 @@ def test_old_pin_keeps_its_vocabulary_on_a_returning_roster(log, key):
 
 
 @pytest.mark.parametrize("precision", [{"rho": "1"}, {"margin": "5"}])
-def test_superseded_pin_does_not_answer_an_unpinned_request(log, precision):
+def test_dropped_pin_does_not_answer_an_unpinned_request(log, precision):
     statistic = {"kind": "count", "where": DESCENDANT_COUNT["where"]} | precision
     pin = log.dataset.network_snapshot_id.hex()
     publish_version(log, 3, [DROPPED_SITE])
     first, release_id = admit_request(log, statistic)
     log.publish_release(release_id)
-    log.decide_release(admit_request(log, statistic, snapshot=pin)[1])
+    log.decide_release(pinned_id := admit_request(log, statistic, snapshot=pin)[1])
     change_roster(log, REMAINING_SITES)
-    [successor_id] = log.requests
-    assert admit_request(log, statistic, snapshot=pin)[1] == successor_id
+    assert admit_request(log, statistic, snapshot=pin)[1] == pinned_id
     assert admit_request(log, statistic)[0].definitions == first.definitions
 
 
 @pytest.mark.parametrize("statistic", [DESCENDANT_COUNT, TOTAL_COUNT])
-def test_saved_request_repeats_a_superseded_pin(log, statistic):
-    """It pins the snapshot from before the drop only if the later vocabulary would change it."""
+def test_retry_of_a_dropped_pin_never_has_other_definitions(log, statistic):
     pin = log.dataset.network_snapshot_id.hex()
     publish_version(log, 3, [DROPPED_SITE])
-    log.decide_release(admit_request(log, statistic, snapshot=pin)[1])
+    first, old_id = admit_request(log, statistic, snapshot=pin)
+    log.decide_release(old_id)
     change_roster(log, REMAINING_SITES)
-    [successor_id] = log.requests
-    log.publish_release(successor_id)
-    number = log.machine.archive.get_release(successor_id).number
+    if statistic is DESCENDANT_COUNT:  # The remaining sites' snapshot has the later vocabulary.
+        with pytest.raises(TooLarge, match="no equivalent request"):
+            log.create_retry_body(old_id, VOCABULARIES.get)
+        return
+    body = log.create_retry_body(old_id, VOCABULARIES.get)
+    retry, release_id = admit_request(log, *body["statistics"], **body)
+    assert retry.definitions == first.definitions
+    log.publish_release(release_id)
+    number = log.machine.archive.get_release(release_id).number
     body = json.loads(create_request_job(log.machine, number, VOCABULARIES.get)())
-    assert (body["snapshot"] == pin) == (statistic is DESCENDANT_COUNT)
-    assert admit_request(log, *body["statistics"], **body)[1] == successor_id
+    assert admit_request(log, *body["statistics"], **body)[1] == release_id
 
 
 @pytest.mark.xfail(strict=True, reason="the id in a document cannot include the schema version")

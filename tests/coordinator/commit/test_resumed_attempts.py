@@ -54,11 +54,11 @@ def test_new_leader_prepares_only_an_undecided_attempt(is_decided, monkeypatch):
     assert charged != "0" and reserved == "0"
 
 
-def test_decided_attempt_is_prepared_again_after_a_cold_start(monkeypatch):
+def test_decided_attempt_is_only_committed_after_a_cold_start(monkeypatch):
     coordinator = HonestCoordinator()
     release_id = start_attempt(coordinator, is_decided=True)
     coordinator.application.set_leadership(False)
     coordinator.propose(messages.encode(RecordColdStart(bytes(24))))
     coordinator.flush()
-    assert list_calls_of_new_leader(coordinator, monkeypatch) == [messages.Prepare, messages.Commit]
+    assert list_calls_of_new_leader(coordinator, monkeypatch) == [messages.Commit]
     assert isinstance(coordinator.application.machine.get_release(release_id), Saved)

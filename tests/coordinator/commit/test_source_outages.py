@@ -14,7 +14,8 @@ def test_new_leader_prepares_decided_attempts_in_their_own_batch():
     coordinator = HonestCoordinator("rho")
     ids = [coordinator.admit_request(query).release_id for query in WORKLOAD_QUERIES[:2]]
     decided, undecided = (coordinator.application.machine.get_release(key).attempt for key in ids)
-    coordinator.propose(encode(RecordVotes(b"call", 0, {}, ((ids[0], decided, b""),))))
+    sequence, votes = coordinator.application.machine.state.log_sequence, ((ids[0], decided, b""),)
+    coordinator.propose(encode(RecordVotes(b"call", sequence, 0, {}, votes)))
     coordinator.flush()
     coordinator.application.set_leadership(True)
     coordinator.flush()

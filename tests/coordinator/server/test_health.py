@@ -6,15 +6,15 @@ from stickystats.coordinator.server.health import CoordinatorHealth
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.messages import Commit, Status
 from stickystats.site.state.commands import PinRoster
-from tests.simulation.direct import HonestCoordinator
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES
+from tests.support.rollbacks import RestorableCoordinator
 
 DROPPED_SITE = "site-c"
 
 
 @pytest.fixture
 def coordinator():
-    return HonestCoordinator()
+    return RestorableCoordinator()
 
 
 def create_health(coordinator):
@@ -35,11 +35,11 @@ def report_charged_total(coordinator, amount):
     coordinator.receive(DROPPED_SITE, Status(1, True, 0, None, charged={DATASET: amount}))
 
 
-def test_charge_that_awaits_settlement_is_not_reported_as_missing(coordinator):
+def test_charge_of_a_dropped_site_is_not_reported_as_missing(coordinator):
     machine, site = coordinator.application.machine, coordinator.sites[DROPPED_SITE]
-    request = machine.get_release(coordinator.admit_request(PROBE_QUERIES[0]).release_id)
-    coordinator.exchange_messages(500, silent_site="site-a")
-    site.send_calls(Commit(DATASET, (request.attempt,)))
+    with coordinator.withhold_calls(Commit, "site-a"):
+        coordinator.admit_request(PROBE_QUERIES[0])
+        coordinator.settle_messages()
     charged, _ = site.get_account()
     assert charged != "0"
 
@@ -50,12 +50,7 @@ def test_charge_that_awaits_settlement_is_not_reported_as_missing(coordinator):
     coordinator.exchange_messages(1000, silent_site=DROPPED_SITE)
     report_charged_total(coordinator, charged)
     account = machine.state.datasets[DATASET].accounts[DROPPED_SITE]
-    assert (account.charged, account.reserved) == (0, 0)
-    assert list_problems(coordinator) == []
-
-    coordinator.exchange_messages(1000)
-    account = machine.state.datasets[DATASET].accounts[DROPPED_SITE]
-    assert account.charged == site.dataset.charged
+    assert (account.charged, account.reserved) == (site.dataset.charged, 0)
     assert list_problems(coordinator) == []
 
     report_charged_total(coordinator, "9")
@@ -68,5 +63,10 @@ def test_deposed_leader_reports_no_rollback(coordinator):
     report_charged_total(coordinator, str(PROBE_QUERIES[0].epsilon))
     assert list(health.list_problems()) == list(health.list_problems()) == []
 
-    coordinator.admit_request(PROBE_QUERIES[0])  # Its successor's entry arrives.
+    # Its successor's entries arrive.
+    machine, release_id = (
+        coordinator.machine,
+        coordinator.admit_request(PROBE_QUERIES[0]).release_id,
+    )
+    machine.admission.decisions.decide_request(machine.get_release(release_id))
     assert list(health.list_problems()) == []

@@ -1,6 +1,7 @@
 """Requests that use an old pin, after its roster has returned."""
 
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
+from stickystats.privacy.amounts import parse_amount
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import SITES, CoordinatorLog, build_admit_command
 
@@ -23,17 +24,11 @@ def test_both_requests_are_admitted_under_the_returning_roster():
         assert refusal is None
 
 
-def test_pin_of_a_transitional_roster_works_once_its_sites_are_the_members():
+def test_retry_of_a_decided_release_has_the_sites_of_the_new_roster():
     log = CoordinatorLog()
-    log.create_analyst("ada")
     log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    log.decide_release(log.admit_count({"rho": "1"}).release_id)
+    release_id = log.admit_decided_count({"rho": "1"})
     log.change_roster((SITES[0], SITES[2]))
-    log.finish_roster_change()
-    [successor] = log.requests.values()
-    log.publish_release(successor.release_id)
-    log.change_roster(SITES[:1])
-    log.finish_roster_change()
-    pin = successor.network_snapshot_id.hex()
-    assert log.admit_count({"rho": "2"}, snapshot=pin).refusal is None
+    pin = log.create_retry_body(release_id)["snapshot"]
+    log.publish_release(log.admit_count({"rho": "1"}, snapshot=pin).release_id)
+    assert [log.dataset.get_charged_amount(site) for site in SITES] == [parse_amount("1")] * 3

@@ -108,7 +108,10 @@ def test_publication_that_matches_no_attempt_is_reported(caplog):
     log = CoordinatorLog()
     release_id = log.admit_names(["count"]).release_id
     entry = commands.Publish(release_id, log.requests[release_id].attempt, {}, b"x")
+    log.apply_entry(entry)  # It is not decided.
+    assert not log.requests[release_id].is_decided
+    log.decide_release(release_id)
     for item in (replace(entry, attempt=1), replace(entry, release_id=bytes(32)), entry, entry):
         log.apply_entry(item)
-    assert list(log.machine.unmatched_release_ids) == [release_id, bytes(32)]
-    assert caplog.text.count("matches no attempt") == 2
+    assert list(log.machine.unmatched_release_ids) == [release_id, release_id, bytes(32)]
+    assert caplog.text.count("matches no attempt") == 3

@@ -14,6 +14,7 @@ from stickystats.coordinator.state.admission import command_checks
 from stickystats.coordinator.state.admission import requests as admission
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.protocol.document import expand_document
+from stickystats.protocol.messages import Commit
 from stickystats.protocol.schema_transfer import get_schema_digest
 from stickystats.query.errors import TooLarge
 from stickystats.query.identity import get_draw_id, get_statistic_id
@@ -235,24 +236,21 @@ def test_repair_copies_restricted_charges_without_a_document(coordinator):
     assert_draw_counts(coordinator, 3, 2, 2)
 
 
-@pytest.mark.parametrize(
-    ("sites", "expected"), [(("site-a", "site-b"), (2, 1, 1)), (("site-b", "site-c"), (1, 1, 1))]
-)
-def test_attempt_keeps_its_restrictions_through_a_drop(coordinator, sites, expected):
+@pytest.mark.parametrize("sites", [("site-a", "site-b"), ("site-b", "site-c")])
+def test_attempt_keeps_its_restrictions_through_a_drop(coordinator, sites):
     request_counts(coordinator, NOT_A)
     publish_values(coordinator, "abc", "site-a")
     [dropped_site] = coordinator.sites.keys() - sites
     coordinator.apply_command(commands.ProposeRoster(DATASET, sites))
-    release_id = coordinator.submit(build_command(coordinator, NOT_A)).release_id
-    coordinator.settle_messages(dropped_site)
-    coordinator.machine.admission.queue.record_decision(coordinator.machine.get_release(release_id))
+    with coordinator.withhold_calls(Commit, dropped_site):
+        coordinator.apply_command(build_command(coordinator, NOT_A))
     for name in sites:
         for approval in coordinator.list_approvals(name):
             coordinator.sites[name].submit(approval.create_command(None))
     coordinator.settle_messages(dropped_site)
     assert coordinator.machine.state.catalogue_size == 2
     coordinator.settle_messages()
-    assert_draw_counts(coordinator, *expected)
+    assert_draw_counts(coordinator, 2, 1, 1)
 
 
 def test_site_refuses_the_id_of_another_statistic(coordinator):

@@ -5,7 +5,12 @@ import pytest
 from stickystats.coordinator.state import commands
 from stickystats.query.canonical import code_patterns
 from stickystats.query.errors import InvalidRequest
-from tests.support.coordinator_log import SITES, SPARE_SITE, CoordinatorLog, create_schema
+from tests.support.coordinator_log import (
+    SITES,
+    SPARE_SITE,
+    CoordinatorLog,
+    create_schema,
+)
 
 pytestmark = pytest.mark.parametrize(
     "pattern", ["E119", "25000", "E11.-", "E11 *", "e11.9", "E10-E14"]
@@ -22,8 +27,9 @@ def log():
     return log
 
 
-def admit_pattern(log, pattern, rho="1"):
-    return log.admit_count({"where": f"has_code(diagnoses, '{pattern}')", "rho": rho}).release_id
+def admit_pattern(log, pattern, rho="1", **fields):
+    statistic = {"where": f"has_code(diagnoses, '{pattern}')", "rho": rho}
+    return log.admit_count(statistic, **fields).release_id
 
 
 @pytest.fixture
@@ -43,9 +49,8 @@ def test_only_the_admitted_request_repeats(log, pattern, release_id):
     assert not log.requests
 
 
-def test_decided_request_survives_a_drop(log, release_id):
-    definitions = log.requests[release_id].definitions
+def test_decided_request_repeats_after_a_drop(log, pattern, release_id):
+    pin = log.dataset.network_snapshot_id.hex()
     log.decide_release(release_id)
     log.change_roster(SITES[:2])
-    log.finish_roster_change()
-    assert log.get_final_release(release_id).definitions == definitions
+    assert admit_pattern(log, pattern, snapshot=pin) == release_id

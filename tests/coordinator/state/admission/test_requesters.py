@@ -96,15 +96,16 @@ def test_each_requester_reads_only_its_own_remaining_quota(log):
         assert {name for name in quotas if quotas[name][1:] in detail} == {reader} - {"bob"}
 
 
-def test_drop_merges_the_requesters_of_two_decided_requests(log):
+def test_retries_of_two_decided_requests_share_one_release(log):
     first_id = log.admit_names(["count"], "ada").release_id
     log.rotate_snapshot("site-c", "s1")
     second_id = log.admit_names(["count"], "bob").release_id
     for release_id in (first_id, second_id):
         log.decide_release(release_id)
     log.change_roster(SITES[:2])
-    request = log.get_final_release(first_id)
-    assert request is log.get_final_release(second_id)
+    for release_id, analyst in ((first_id, "ada"), (second_id, "bob")):
+        log.admit_names(["count"], analyst, log.machine.get_release(release_id).retry_network_id)
+    [request] = log.requests.values()
     assert [item.analyst for item in request.requesters] == ["ada", "bob"]
 
 
@@ -158,7 +159,7 @@ def test_refused_retry_releases_only_its_own_key(log):
         release_id = log.admit_names(["count"], name, idempotency_key="key").release_id
     log.update_policy("site-a", blocked_analysts=("ada",))
     attempt, refusal = log.requests[release_id].attempt, Refusal("site_policy", "")
-    log.apply_entry(Refuse(release_id, attempt, {}, refusal, (), is_personal=True))
+    log.apply_entry(Refuse(release_id, attempt, {}, refusal, is_personal=True))
     assert log.admit_names(["count"], "ada", idempotency_key="key").refusal.code == "site_policy"
     log.update_policy("site-a", blocked_analysts=())
     log.publish_release(release_id)

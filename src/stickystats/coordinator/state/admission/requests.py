@@ -121,16 +121,17 @@ class Admission:
         request = self._state.requests.get(entry.release_id)
         if request is None or request.attempt != entry.attempt:
             return
-        if isinstance(entry, Publish):
+        if not request.is_decided:
+            if isinstance(entry, Refuse):
+                self.aborts.close_refused_attempt(request, entry)
+                self.retry_waiting(request.dataset)
+        elif isinstance(entry, Publish):
             self.catalogue.save_release(request, entry.document, entry.part_keys)
             request.document_part_keys = [
                 key for key in request.document_part_keys if key not in entry.part_keys
             ]
             self.queue.remove_request(request)
-        elif isinstance(entry, Refuse) and not request.is_decided:  # A deposed leader's is late.
-            self.aborts.close_refused_attempt(request, entry)
-            self.retry_waiting(request.dataset)
-        elif not self.drops.end_request(request):
+        elif not self.drops.end_request(request):  # A deposed leader's `Refuse` can be late.
             self.unpublished.close_request(request)
 
     def retry_waiting(self, dataset_name: str | None = None) -> None:

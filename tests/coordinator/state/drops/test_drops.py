@@ -1,16 +1,15 @@
-"""A drop refuses undecided requests, and continues decided ones with the same statistics."""
+"""A drop refuses undecided requests, and closes decided ones, whose draws a retry reuses."""
 
 import json
 
 import pytest
 
-from stickystats.coordinator.commit.attempts import Attempt
-from stickystats.coordinator.commit.calls import CallBuilder
-from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
+from stickystats.coordinator.state.archive import Saved, Unpublished
 from stickystats.coordinator.state.model import Account
-from stickystats.protocol.messages import encode
+from stickystats.privacy.amounts import parse_amount
+from stickystats.protocol.messages import UnresolvedAttempt, encode
 from tests.support.coordinator_log import (
     DATASET,
     SITES,
@@ -39,16 +38,14 @@ def create_extended_log():
     return log
 
 
+def get_charged_amount(log):
+    return log.dataset.get_charged_amount(SITES[0])
+
+
 def admit_waiting_count(log, statistic):
     log.create_analyst("ada", "1")
     log.admit_count({"rho": 1}, "ada")
     return log.admit_count(statistic, "ada").release_id
-
-
-def admit_decided_count(log, statistic, *arguments, **fields):
-    release_id = log.admit_count(statistic, *arguments, **fields).release_id
-    log.decide_release(release_id)
-    return release_id
 
 
 @pytest.mark.parametrize("sites", [SITES[:2], NEW_SITES, (SPARE_SITE,)])
@@ -97,9 +94,8 @@ def test_second_drop_ends_the_abort_that_waits_for_its_site(log):
     assert set(request.dropped_sites) == set(SITES[1:])
     log.change_roster([SPARE_SITE])
     assert not log.requests
-    assert all(
-        request.attempt in log.machine.state.sites[site].unsettled_attempts for site in SITES
-    )
+    question = UnresolvedAttempt(DATASET, request.attempt, request.release_id)
+    assert log.machine.admission.decisions.find_outcome(question).decision is None
 
 
 def test_admission_logs_no_body(log):
@@ -107,57 +103,70 @@ def test_admission_logs_no_body(log):
     assert b"<>" not in encode(build_admit_command(log, body))
 
 
-def test_attempt_that_keeps_its_votes_answers_the_repeat_of_its_margin(log):
-    old_id = admit_decided_count(log, MARGIN)
-    definitions = log.requests[old_id].definitions
+@pytest.mark.parametrize("sends_retry_body", [False, True])
+def test_repeat_of_a_decided_margin_reuses_its_draws(log, sends_retry_body):
+    release_id = log.admit_decided_count(MARGIN)
+    definitions, charged = log.requests[release_id].definitions, get_charged_amount(log)
     for sites in (SITES[:2], SITES[:1]):
         log.change_roster(sites)
-        request = log.get_final_release(old_id)
-        assert request.definitions == definitions
-        assert log.admit_count(MARGIN).release_id == request.release_id
-    log.publish_release(request.release_id)
-    repeat = log.admit_count(MARGIN, snapshot=request.network_snapshot_id.hex())
-    assert repeat.release_id == request.release_id
+        if sends_retry_body:
+            command = build_admit_command(log, log.create_retry_body(release_id))
+            release_id = log.submit_command(command).release_id
+        else:
+            release_id = log.admit_count(MARGIN).release_id
+        assert log.requests[release_id].definitions == definitions
+        log.decide_release(release_id)
+    log.publish_release(release_id)
+    assert log.admit_count(MARGIN).release_id == release_id
+    assert get_charged_amount(log) == charged
 
     other = log.requests[log.admit_count(MARGIN | {"where": "age > 1"}).release_id]
     rho = json.loads(other.definitions[0])["rho"]
     assert float(rho) < float(json.loads(definitions[0])["rho"])
-    assert log.admit_count({"rho": rho}).release_id != request.release_id
+    assert log.admit_count({"rho": rho}).release_id != release_id
 
 
-def test_attempt_that_keeps_its_votes_answers_its_repeat_under_an_older_schema(log):
+@pytest.mark.parametrize("sends_retry_body", [False, True])
+def test_repeat_under_an_older_schema_reuses_the_draws(log, sends_retry_body):
     log.change_roster(NEW_SITES)
-    old_id = admit_decided_count(log, NOT_MALE)
+    old_id = log.admit_decided_count(NOT_MALE)
+    charged = get_charged_amount(log)
     log.change_roster(SITES[:2])
-    assert log.admit_count(NOT_MALE).release_id == log.get_final_release(old_id).release_id
+    body = {"dataset": DATASET, "statistics": [{"kind": "count"} | NOT_MALE]}
+    command = build_admit_command(log, log.create_retry_body(old_id) if sends_retry_body else body)
+    log.publish_release(log.submit_command(command).release_id)
+    assert get_charged_amount(log) == charged
 
 
 def test_drop_takes_effect_at_once_for_a_backlog_that_needs_several_entries(log):
-    release_ids = [log.admit_names([str(index)]).release_id for index in range(300)]
+    request_count = 12 * SWEEP_STEP_REQUESTS
+    release_ids = [log.admit_names([str(index)]).release_id for index in range(request_count)]
     for release_id in release_ids:
         log.decide_release(release_id)
     log.change_roster(NEW_SITES)
     assert release_ids[-1] in log.requests
     log.publish_release(release_ids[-1])
     log.change_roster(NEW_SITES[1:])
-    assert log.dataset.proposed_roster_id is not None
+    assert log.dataset.proposed_roster_id is None and log.requests
     log.restart_replica()
     log.finish_sweeps()
-    assert log.dataset.proposed_roster_id is None and not log.machine.unmatched_release_ids
-    for request in map(log.get_final_release, release_ids):
-        network = log.machine.archive.get_network(request.network_snapshot_id)
-        assert (network.record.sites, len(request.supersedes)) == (("site-b",), 2)
+    assert not log.machine.unmatched_release_ids
+    *unpublished, saved = map(log.machine.get_release, release_ids)
+    assert all(isinstance(release, Unpublished) for release in unpublished)
+    assert isinstance(saved, Saved) and not log.requests
+    assert set(map(log.dataset.get_charged_amount, SITES)) == {parse_amount(str(request_count))}
 
 
-def test_sites_learn_the_schema_version_of_definitions_that_an_attempt_keeps(log):
-    """After a rollback, site-a has lost the attempt's snapshot, and has one with more values."""
-    old_id = admit_decided_count(log, NOT_MALE)
-    log.update_view("site-a", snapshots={}, current_snapshot=None)
-    log.rotate_snapshot("site-a", "s1", schema_version=2)
-    log.change_roster(SITES[:2])
-    request, backlog = log.get_final_release(old_id), Backlog()
-    backlog.add(request)
-    call = CallBuilder(log.machine, backlog, log.application.signer).create_prepare(
-        [Attempt(request, False)], (), 0
-    )
-    assert call.requests[0].schema_version == 1
+@pytest.mark.parametrize("output", ["sites", "pooled"])
+@pytest.mark.parametrize("sites", [SITES[:2], (SPARE_SITE,)])
+def test_decided_release_holds_no_drop_and_stays_charged(log, sites, output):
+    log.create_analyst("ada", "10")
+    release_id = log.admit_decided_count({"rho": 1}, "ada", "key", output=output)
+    log.change_roster(sites)
+    assert log.admit_count({"rho": 1}, "ada", "key", output=output).release_id == release_id
+    assert log.dataset.proposed_roster_id is None and not log.requests
+    refusal = log.machine.admission.unpublished.get_refusal(log.machine.get_release(release_id))
+    assert (refusal.code, refusal.is_charged) == ("roster_changed", True)
+    assert [log.dataset.accounts[site] for site in SITES] == [Account(parse_amount("1"))] * 3
+    account = log.machine.admission.ledger.quotas.get_account("ada", DATASET)
+    assert (account.charged, account.reserved) == (parse_amount("1"), 0)
