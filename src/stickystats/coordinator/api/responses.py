@@ -49,6 +49,7 @@ class Problem(Exception):
         self.sites = sites
         self.earlier = earlier
         self.is_charged = is_charged
+        self.release_id = b""  # Of an unpublished release.
         self.request_body = b""  # Of a request that reuses the draws of an unpublished release.
         self.retry_after_s = retry_after_s
 
@@ -95,6 +96,8 @@ def create_problem_response(problem: Problem, status: int | None = None) -> ApiR
         fields["earlier"] = problem.earlier
     if problem.is_charged:
         fields["is_charged"] = True
+    if problem.release_id:
+        fields["id"] = problem.release_id.hex()
     if problem.request_body:
         fields["request"] = cast(dict[str, Any], msgspec.Raw(problem.request_body))
     headers = {"Content-Type": PROBLEM_CONTENT_TYPE}

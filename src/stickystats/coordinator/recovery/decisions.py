@@ -3,9 +3,11 @@
 The first decision with a draw pays for it, so their order matters. While a dataset is closed they
 are only *staged*, as records that sort by `DecisionRecord.sort_key`, and its epoch's sweep applies
 them to all of their sites. Once it is open, the other sites can have aborted the attempt and spent
-its budget again, so a decision charges only the sites that report it.
+its budget again, so a decision charges only the sites that report it. So does one that a site lost
+in a rollback of its own, since that site's steward accounts for it.
 """
 
+from collections.abc import Iterable
 from itertools import chain, islice
 
 import msgspec
@@ -39,6 +41,19 @@ def is_decision_known(machine: CoordinatorMachine, release_id: bytes, attempt: i
         or (isinstance(release, Request) and release.is_decided)
         or machine.archive.find_unpublished_decision(attempt, release_id) is not None
     )
+
+
+def list_sites_with_lost_time(
+    machine: CoordinatorMachine, dataset: str, sites: Iterable[str]
+) -> list[str]:
+    """Return those of `sites` that were rolled back together with the coordinator, this time."""
+    views = {site: machine.registry.get_view(site, dataset) for site in sorted(sites)}
+    rollback_id = machine.state.rollback_id
+    return [
+        site
+        for site, view in views.items()
+        if view and rollback_id and view.lost_time_rollback_id == rollback_id
+    ]
 
 
 def has_uncharged_draws(machine: CoordinatorMachine, copied: CopiedDecision) -> bool:
@@ -85,7 +100,13 @@ def _apply_decision(machine: CoordinatorMachine, copied: CopiedDecision) -> None
     network = machine.archive.find_network(copied.network_snapshot_id)
     if network is None or isinstance(machine.archive.get_release(request.release_id), Redirect):
         _charge_reporters(machine, copied, request)
-    elif decision.decision_number and not dataset.is_open:
+    elif (
+        decision.decision_number
+        and not dataset.is_open
+        and not list_sites_with_lost_time(
+            machine, copied.dataset, network.snapshots_by_site.keys() - copied.snapshots.keys()
+        )
+    ):
         request.restrictions = decision.restrictions
         _charge_all_sites(machine, copied, request)
     elif network.snapshots_by_site == copied.snapshots:

@@ -238,7 +238,7 @@ class DocumentCollector:
             )
             release.refusal = Refusal("unavailable", detail, (site,))
             run.add_notice(
-                f"{site} lacks commits that other sites have, or was rolled back too; any release "
+                f"{site} lacks commits that other sites have; any release "
                 "that was published returns when its request is sent again"
             )
         elif view and name in view.snapshots and view.snapshots[name].is_retired:

@@ -72,6 +72,7 @@ class DatasetView(Message, frozen=True):
     published_ms: Number = 0
     change_ids: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)  # By setting.
     settings_signature: bytes = b""
+    lost_time_rollback_id: bytes = b""  # The coordinator's latest that coincided with the site's.
 
 
 class SchemaRange(Message, frozen=True):

@@ -90,6 +90,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     withdrawal_id: bytes = b""  # That of the latest publication with `retire_previous`.
     are_sources_lost: bool = False  # A rollback lost the publication of the current snapshot.
     has_unaccounted_time: bool = False  # Both sides were rolled back, so charges may be missing.
+    lost_time_rollback_id: bytes = b""  # The coordinator's then. It outlasts `site account`.
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
     lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
@@ -217,6 +218,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
             unit=self.unit,
             lost_spending=format_amount(self.lost_spending),
             change_ids=dict(self.change_ids),
+            lost_time_rollback_id=self.lost_time_rollback_id,
         )
 
 
@@ -242,7 +244,8 @@ class SiteState(msgspec.Struct, forbid_unknown_fields=True):
     last_call_id: bytes = b""  # Of the latest `StewardCall`.
     log_position: LogPosition | None = None  # The coordinator's latest, which reveals its rollback.
     # A rollback id of the coordinator, and its catalogue's size then. This ledger has a yes vote on
-    # each of its releases before that, so a restore reads only the later ones.
+    # each of its releases before that, so a restore reads only the later ones. With
+    # `has_lost_time` it can lack some that other sites have returned to the coordinator.
     catalogue_cursor: tuple[bytes, int] = (b"", 0)
     cancellations: CancellationLists = {}  # Kept like `revocation_ids`.
 

@@ -24,6 +24,7 @@ class Problem(TypedDict):
     sites: NotRequired[Sequence[str]]
     earlier: NotRequired[EarlierRelease]
     is_charged: NotRequired[bool]
+    id: NotRequired[Id]
     request: NotRequired[dict[str, Any]]
 
 

@@ -408,17 +408,20 @@ class ReleaseHandlers:
                 refusal = replace(refusal, code="rolled_back")
             raise convert_refusal(refusal)
         if isinstance(release, Unpublished):
-            raise await self._describe_unpublished_release(caller, release)
+            raise await self._describe_unpublished_release(caller, release_id, release)
         if isinstance(release, Redirect):
             return release
         stored = b"" if release.part_keys else self.read_document(release_id)
         return self._create_document_response(caller, release_id, stored)
 
-    async def _describe_unpublished_release(self, caller: Caller, release: Unpublished) -> Problem:
+    async def _describe_unpublished_release(
+        self, caller: Caller, release_id: bytes, release: Unpublished
+    ) -> Problem:
         machine = self._backend.machine
         entry = machine.archive.get_catalogue_entry(release.number)
         machine.admission.gate.check_dataset(entry.dataset)  # Lost entries can have published it.
         problem = convert_refusal(machine.admission.unpublished.get_refusal(release))
+        problem.release_id = release_id
         job = create_retry_job(machine, release, self._get_vocabulary)
         if job is not None and problem.code == "roster_changed":
             size_bytes = sum(map(len, entry.definitions))

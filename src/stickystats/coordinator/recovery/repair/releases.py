@@ -2,7 +2,11 @@
 
 from collections.abc import Collection, Iterator
 
-from stickystats.coordinator.recovery.decisions import has_uncharged_draws, is_decision_known
+from stickystats.coordinator.recovery.decisions import (
+    has_uncharged_draws,
+    is_decision_known,
+    list_sites_with_lost_time,
+)
 from stickystats.coordinator.recovery.repair.charges import create_copies, find_decision
 from stickystats.coordinator.recovery.repair.commits import CommitReader, LostRelease
 from stickystats.coordinator.recovery.repair.networks import FoundNetwork, NetworkFinder
@@ -82,10 +86,20 @@ class ReleaseCopier:
                 self.awaited_sites |= state.sites.keys() - reader.listed_sites
             return False
         is_recorded = self._archive.find_network(network.network_id) is not None
-        dataset = state.datasets[next(iter(lost.records.values())).dataset]
+        name = next(iter(lost.records.values())).dataset
+        dataset, missing_sites = (
+            state.datasets[name],
+            network.snapshots.keys() - lost.records.keys(),
+        )
+        for site in list_sites_with_lost_time(
+            run.machine, name, missing_sites & reader.listed_sites
+        ):
+            run.add_notice(
+                f"{site} was rolled back too, and lacks commits that other sites have; any "
+                "release that was published returns when its request is sent again"
+            )
         if is_recorded and lost.decision and lost.decision.decision_number and not dataset.is_open:
             return True
-        missing_sites = network.snapshots.keys() - lost.records.keys()
         if missing_sites & reader.listed_sites - run.failed_sites - reader.truncated_sites:
             return False  # One of them has not committed it, and now never will.
         self.awaited_sites |= missing_sites

@@ -71,13 +71,15 @@ class UnpublishedReleases:
         """Return the answer to a client who asks for `release` now."""
         record = self._get_network(release).record
         roster = self._archive.get_roster(self._state.datasets[record.dataset].roster_id)
+        former_sites = sorted(set(record.sites).difference(roster.site_names))
         absent_sites = tuple(
             site
-            for site in sorted(set(record.sites).difference(roster.site_names))
+            for site in former_sites
             if release.dropped_sites or is_removed(self._state.sites[site])
         )
         if not absent_sites:
             detail = "the release is charged, and gets its document once all of its sites serve"
+            detail += f", including {describe_sites(former_sites)}" if former_sites else ""
             return Refusal("unavailable", detail, is_charged=True)
         definitions = self._archive.get_catalogue_entry(release.number).definitions
         cost = "draws new pooled noise" if read_mechanism(definitions[0]) else "reuses their draws"

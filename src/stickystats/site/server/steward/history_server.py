@@ -134,7 +134,7 @@ class HistoryServer:
                 for name, item in datasets.items()
             },
             (state.is_cold_start_unchecked or state.is_restore_unchecked) and not is_acknowledged,
-            state.catalogue_cursor,
+            (b"", 0) if state.has_lost_time else state.catalogue_cursor,
         )
 
     async def _read_history(self, request: ReadHistory) -> HistoryPage:

@@ -110,8 +110,10 @@ class Restoration:
             state.has_lost_time, state.is_cold_start_unchecked = True, False
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
+                dataset.lost_time_rollback_id = entry.rollback_id
                 detail = "the coordinator was rolled back too"
                 self._audit.append(AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail))
+                state.event_number = state.sequence
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 # The same applies to the standing approval. A new one counts from the same roster.
