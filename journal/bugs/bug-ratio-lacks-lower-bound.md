@@ -7,6 +7,6 @@ accepted ratios are then a half-line, whose end is the smaller root. The estimat
 
 **Fix.** The smaller root is computed in the form that holds for any leading coefficient, and counts are declared
 non-negative. `omit_unbounded` removes an estimate without an upper bound, for every rate and ratio. For 30 outcomes
-against none, the bound is a little below the exact conditional one, 8.0, because of the continuity correction.
+against none, the bound is 6.35, where the exact conditional one is 8.0.
 
 **Test.** `tests/client/derived/test_outcomes.py`. The coverage tests pass with the new bounds.

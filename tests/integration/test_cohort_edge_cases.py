@@ -4,7 +4,9 @@ from datetime import date, timedelta
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
+from stickystats.steward import operations
 from tests.integration.test_cohort_designs import count_cohort, release_tables, run_analysis
 from tests.support.cohorts import NETWORK_OPTIONS
 from tests.support.events.exports import SCHEMA_TEXT, list_arguments, publish_export, write_export
@@ -100,3 +102,18 @@ def test_event_table_that_halves_needs_confirmation(network, tmp_path):
         result = run_command(*command, f"--snapshot=short{event_count}", *sources, check=False)
         assert result.returncode == expected_status
         assert ("49 events in labs" in result.stdout + result.stderr) == bool(expected_status)
+
+
+def test_table_of_a_store_without_event_counts_is_compared_in_bytes(network, tmp_path, monkeypatch):
+    texts = format_tables([(["A1", "B1"], 100, True)] * 20_000)
+    publish_export(network, "site-01", "large", tmp_path / "large", texts)
+    fetch_manifest = operations._fetch_manifest
+    monkeypatch.setattr(
+        operations, "_fetch_manifest", lambda *args: replace(fetch_manifest(*args), event_counts={})
+    )
+    labs = "".join(texts["labs"].splitlines(keepends=True)[:600])
+    paths, options = write_export(tmp_path / "truncated", texts | {"labs": labs})
+    with pytest.raises(ValueError, match=r"truncated has [\d,]+ bytes in labs where the current"):
+        operations.publish_snapshot(
+            network.directory / "site-01", "clinical", "truncated", paths, options=options
+        )
