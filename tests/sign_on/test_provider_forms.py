@@ -1,6 +1,7 @@
 """Forms that a valid provider or host can have, and answers that must not change a role."""
 
 import asyncio
+import shlex
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -95,6 +96,15 @@ def test_userinfo_failure_blocks_only_an_account_whose_name_it_could_refute(netw
     assert sign_in(network, provider, "new").status == 200
     provider.overrides["userinfo"] = lambda *_: (500, {})
     assert sign_in(network, provider, "new", email=None).json()["name"] == "new"
+
+
+@pytest.mark.parametrize("subject", ["-Zx3Qk9", "provider|o'brien 1"])
+def test_advised_link_command_works_for_any_subject(network, provider, subject):
+    network.create_client().create_analyst(name := f"linked-{len(subject)}")
+    detail = sign_in(network, provider, subject, email=name).json()["detail"]
+    _, *words = shlex.split(detail.split("`")[1].replace("NAME", name))
+    run_command(*words[:2], "--config", network.client_config_path, *words[2:])
+    assert sign_in(network, provider, subject).json()["name"] == name
 
 
 def test_signed_userinfo_is_verified(network, provider):

@@ -6,6 +6,7 @@ revocation and the suspension of tokens, and their repair after a rollback, also
 """
 
 import re
+import shlex
 
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.model import (
@@ -131,7 +132,8 @@ class SignOn:
 
     def _create_account(self, settings: SignOnSettings, command: commands.OpenSession) -> str:
         _check_subject(command.subject)
-        advice = f"an administrator can run `stickystats analyst link NAME {command.subject}`"
+        arguments = ["--"] * command.subject.startswith("-") + ["NAME", command.subject]
+        advice = f"an administrator can run `stickystats analyst link {shlex.join(arguments)}`"
         if command.name is None:
             detail = f"the identity provider sent no `{settings.name_claim}`, or an unverified one"
             raise Refused("forbidden", f"{detail}; {advice}")
