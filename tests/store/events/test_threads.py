@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from stickystats.store.events import _events, delay, evaluation, stopping
+from stickystats.store.events.delay import WorkerPadding
 from stickystats.store.events.layout import BLOCK_PATIENTS
 from stickystats.store.events.stopping import ScanStopped, ScanStopper
 from stickystats.store.events.threads import WORKER_BYTES, ThreadAllocator
@@ -57,7 +58,7 @@ def measure_cpu_s(function, *arguments, **options):
 def test_values_are_equal(large_store, store, monkeypatch, thread_count, output_bytes, run_count):
     monkeypatch.setattr(evaluation, "OUTPUT_BYTES_RANGE", (output_bytes, output_bytes))
     monkeypatch.setattr(evaluation, "BATCH_BYTES_RANGE", (run_count, run_count))
-    monkeypatch.setattr(evaluation, "get_worker_padding", lambda *_: (0.001, 0, 0))
+    monkeypatch.setattr(evaluation, "get_worker_padding", lambda *_: WorkerPadding(0.001))
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 0.003)
     for text in EXPRESSIONS:
         values = store.evaluate_plan(plan_expression(text), threads=ThreadAllocator(thread_count))
@@ -76,8 +77,8 @@ def test_threads_share_one_delay(store, monkeypatch):
     """Independent delays would take 4 times the CPU time."""
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 1)
     start_s = time.thread_time()
-    assert 1 <= measure_cpu_s(store.evaluate_plan, PLAN, threads=ThreadAllocator(4)) < 2.5
-    assert time.thread_time() - start_s < 0.9
+    assert 1 <= measure_cpu_s(store.evaluate_plan, PLAN, threads=ThreadAllocator(4)) < 3
+    assert time.thread_time() - start_s < 1
 
 
 @pytest.mark.parametrize(
@@ -86,14 +87,15 @@ def test_threads_share_one_delay(store, monkeypatch):
         ((0.1, 0, 0), 1 << 30, 0.1 + 3 * 0.1),
         ((0, 0.1, 0), 1 << 30, 0.1 + 3 * 0.1),
         ((0, 0, 2), 1 << 30, 0.1 + 3 * 2 * 0.1),
+        ((0, 0.1, 0, 0.5), 1 << 30, (1 + 3 * 0.5) * (0.1 + 3 * 0.1)),
         ((0, 0.1, 0), 60_000, 0.1 + 3 * 2 * 0.1),
     ],
-    ids=["binding", "final time", "final ratio", "two ranges"],
+    ids=["binding", "final time", "final ratio", "slowdown", "two ranges"],
 )
 def test_each_worker_adds_its_padding(store, monkeypatch, padding, output_bytes, expected_s):
     monkeypatch.setattr(evaluation, "OUTPUT_BYTES_RANGE", (output_bytes, output_bytes))
     monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 0.1)
-    monkeypatch.setattr(evaluation, "get_worker_padding", lambda *_: padding)
+    monkeypatch.setattr(evaluation, "get_worker_padding", lambda *_: WorkerPadding(*padding))
     assert measure_cpu_s(store.evaluate_plan, PLAN, threads=ThreadAllocator(4)) >= expected_s
 
 

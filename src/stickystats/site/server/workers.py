@@ -43,6 +43,7 @@ EVENT_SLOT_COUNT = max(4, min(16, CORE_COUNT))  # Per lane.
 MAX_ANALYST_EVENT_SLOTS = EVENT_SLOT_COUNT - 1
 # By lane, without the scans that are stopping. One in the last lane can use a core for hours.
 ANALYST_EVENT_SLOT_COUNTS = (MAX_ANALYST_EVENT_SLOTS, MAX_ANALYST_EVENT_SLOTS, 1)
+MAX_DEFAULT_EVENT_THREADS = 15  # With more, the costliest scans only waited for memory.
 PLANNING_WORKER_COUNT = 2
 MAX_LIGHT_PLANNING_BYTES = 64 << 10
 # A larger plan takes 5 to 500 MB, or its scan up to 760 MB instead of 140. It needs a slot while it
@@ -116,7 +117,7 @@ class DrawWorkers:
         self.draw_count = 0
         # By default, an event scan leaves one core to the event loop and to other releases.
         self._event_threads = ThreadAllocator(
-            event_thread_count or max(1, count_usable_cores() - 1)
+            event_thread_count or max(1, min(count_usable_cores() - 1, MAX_DEFAULT_EVENT_THREADS))
         )
         self._planning_pool = AnalystPool(PLANNING_WORKER_COUNT)
         self._large_plan_slots = asyncio.Semaphore(LARGE_PLAN_SLOT_COUNT)

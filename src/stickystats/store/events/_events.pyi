@@ -41,7 +41,7 @@ def run_program(
     scan_blocks: Callable[[object], object] | None,
     ranges: tuple[int, int],
     load_block: Callable[[int], object] | None,
-    workers: tuple[object, int, float, float, float],
+    workers: tuple[object, int, float, float, float, float],
     /,
 ) -> int:
     """Run without the GIL, and return the arena's size in bytes.

@@ -25,6 +25,9 @@ _CODE_BYTES = 32
 _BLOCK_MEAN_COUNT, _BLOCK_PATIENT_COUNT = 2, 8
 # The other threads wait for the last search, the plan of the listing, and the last slice of runs.
 _BINDING_TIME_S, _BINDING_TIME_S_PER_BOUND = 1e-3, 50e-9
+# Sorts are bound by memory. On 4, 8, 15 and 31 threads, they took up to 1.4, 1.7, 2.4 and 4.7 times
+# the CPU time of one thread. See journal/event-threads.md.
+_SLOWDOWN_PER_WORKER = 1 / 8
 _MIN_BLOCKS_PER_THREAD = 4  # The final padding then adds at most half of the scan's CPU time.
 
 
@@ -34,6 +37,7 @@ class WorkerPadding(NamedTuple):
     binding_time_s: float = 0
     final_time_s: float = 0  # Per range of blocks, as is the next.
     final_ratio: float = 0  # Of the CPU time of the scan and the delay.
+    slowdown: float = 0  # The share by which it raises a patient's time, and so the delay.
 
 
 def sample_max_thread_count(row_count: int, range_count: int) -> int:
@@ -50,6 +54,7 @@ def get_worker_padding(patient_time_s: float, row_count: int, bound_count: int) 
         _BINDING_TIME_S + bound_count * _BINDING_TIME_S_PER_BOUND,
         _BLOCK_PATIENT_COUNT * patient_time_s,
         _BLOCK_MEAN_COUNT * BLOCK_PATIENTS / max(row_count, 1),
+        _SLOWDOWN_PER_WORKER,
     )
 
 

@@ -59,7 +59,7 @@ struct Evaluation {
     bool (*load_block)(void *loader, size_t block); /* Or NULL. It excludes workers. */
     void *loader;
     double delay_ns, first_padding_ns; /* The latter precedes the first task. */
-    double binding_ns, final_ns, final_ratio; /* See get_padding_left_ns. */
+    double binding_ns, final_ns, final_ratio, worker_slowdown; /* See get_padding_left_ns. */
     double stop_duration_ns;
     size_t search_task_count;
     Listing listing; /* Valid once is_listing_planned. */

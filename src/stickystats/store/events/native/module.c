@@ -306,18 +306,19 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
     (void)module;
     const char *instruction_set;
     Py_buffer mapping, padding_bytes, stop_request;
-    double padding_time_s, stop_duration_s, binding_time_s, final_time_s, final_ratio;
+    double padding_time_s, stop_duration_s, binding_time_s, final_time_s, final_ratio, slowdown;
     unsigned long long seed;
     unsigned value_bytes, block_count, max_segment_count, max_batch_bytes;
     unsigned range_count, range_length;
     unsigned char max_worker_count;
     PyObject *capsule, *dictionary, *domains, *steps, *scan_blocks, *load_block, *grant_capsule;
-    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dKy*dO(II)O(Obddd)", &capsule, &instruction_set,
+    if (!PyArg_ParseTuple(arguments, "OsIy*IO!O!IIOy*dKy*dO(II)O(Obdddd)", &capsule, &instruction_set,
                           &value_bytes, &mapping, &block_count, &PyList_Type, &domains,
                           &PyList_Type, &steps, &max_segment_count, &max_batch_bytes, &dictionary,
                           &padding_bytes, &padding_time_s, &seed, &stop_request, &stop_duration_s,
                           &scan_blocks, &range_count, &range_length, &load_block, &grant_capsule,
-                          &max_worker_count, &binding_time_s, &final_time_s, &final_ratio))
+                          &max_worker_count, &binding_time_s, &final_time_s, &final_ratio,
+                          &slowdown))
         return NULL;
     Parser parser = {
         .is_streamed = scan_blocks != Py_None,
@@ -340,6 +341,7 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
                              .binding_ns = 1e9 * binding_time_s,
                              .final_ns = 1e9 * final_time_s,
                              .final_ratio = final_ratio,
+                             .worker_slowdown = slowdown,
                              .stop_duration_ns = 1e9 * stop_duration_s};
     if (padding_bytes.len != PADDING_BYTES)
         PyErr_Format(PyExc_ValueError, "padding_bytes has %zd bytes, expected %zu",

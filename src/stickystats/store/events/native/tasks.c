@@ -30,17 +30,23 @@ static int64_t charge_time(Thread *thread, atomic_llong *total_ns) {
     return time_ns;
 }
 
+/* Threads compete for memory, which raises a patient's CPU time. The delay must rise with it. */
+static double get_slowdown(Evaluation *evaluation) {
+    return 1 + (double)evaluation->worker_count * evaluation->worker_slowdown;
+}
+
 /* Besides the delay, each worker pads for as long as the last block can take. Otherwise the end
  * would be that of one block, which has a patient's whole time. The earlier waits have their own
  * allowance, so a preempted thread cannot make the others use up the delay. The total CPU time is
- * then a function of scan_ns + delay_ns. */
+ * then a function of sum_ns. */
 static double get_padding_left_ns(Evaluation *evaluation) {
     double worker_count = (double)evaluation->worker_count;
-    double sum_ns = (double)evaluation->scan_ns + evaluation->delay_ns;
-    double final_ns = evaluation->final_ns + evaluation->final_ratio * sum_ns;
+    double slowdown = get_slowdown(evaluation), delay_ns = slowdown * evaluation->delay_ns;
+    double sum_ns = (double)evaluation->scan_ns + delay_ns;
+    double final_ns = slowdown * evaluation->final_ns + evaluation->final_ratio * sum_ns;
     double allowed_ns = evaluation->binding_ns + (double)evaluation->serial_ns +
                         (double)(evaluation->range_count - 1) * final_ns;
-    return evaluation->delay_ns + worker_count * final_ns - (double)evaluation->padding_ns +
+    return delay_ns + worker_count * final_ns - (double)evaluation->padding_ns +
            MAX(worker_count * allowed_ns - (double)evaluation->wait_ns, 0);
 }
 
@@ -135,7 +141,8 @@ static bool run_task(Thread *thread, Task task) {
 static void advance_thread(Thread *thread, bool must_resume) {
     Evaluation *evaluation = thread->evaluation;
     if (!evaluation->has_started) {
-        if (can_fit_batch(evaluation, evaluation->first_padding_ns - (double)evaluation->padding_ns))
+        double first_ns = get_slowdown(evaluation) * evaluation->first_padding_ns;
+        if (can_fit_batch(evaluation, first_ns - (double)evaluation->padding_ns))
             pad_with_batch(thread, &evaluation->padding_ns);
         else evaluation->has_started = true;
         return;
