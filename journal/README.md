@@ -67,6 +67,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [replicated-write.md](replicated-write.md) | The CPU time and stalls of one replicated write |
 | [replication.md](replication.md) | Raft with disks that can be old, empty or damaged |
 | [transport.md](transport.md) | Certificate authorities, TLS, framing, reconnection and partial partitions |
+| [two-histories.md](two-histories.md) | Why Raft never selects between two histories, and what identifies one |
 | [wakeup-cost.md](wakeup-cost.md) | What a replica wakes up for, TLB misses, huge pages, and flushes without consensus |
 | [write-roofline.md](write-roofline.md) | The bound of a replicated write, the native log thread, and the fastest majority |
 

@@ -1,7 +1,8 @@
 # After an override and one more reboot, the returning replica keeps its group halted
 
 Found by an independent tester (a model). A is down with its witness, an override commits at B and C, C reboots, and A returns. No leader commits, and A's
-status advised emptying B and C, which loses the changes confirmed since the override. **The advice is fixed. The halt is open.**
+status advised emptying B and C, which loses the changes confirmed since the override. **The advice is fixed. Since 0.9.0 the halt is
+[specified](../two-histories.md), and `cluster resync` ends it.**
 
 **Cause.** Since [the fix for abandoned restores](bug-abandoned-restore-without-reboot.md), A discards its entries only after the leader's commit in its
 current term. With C untrusted, that commit needs A.

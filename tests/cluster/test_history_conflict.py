@@ -9,17 +9,17 @@ from stickystats.cli.operator.cluster import show_status
 from stickystats.cluster import restart
 from stickystats.cluster.monitoring import status as monitoring
 from stickystats.cluster.monitoring.status import NodeStatus
+from stickystats.consensus.errors import describe_history_conflict
 
 NAMES = ("r1", "r2", "r3")
-CONFLICT = "it has committed entries that are missing at r1"
+CONFLICT = describe_history_conflict(["r1"])
 
 
 def create_statuses(group, conflict):
     """Every replica has rebooted, and the second one reports `conflict`."""
-    return [
-        NodeStatus(name, group, 1, "recovering", "", "", "", {"term": 2, "history_conflict": item})
-        for name, item in zip(NAMES, (None, conflict, None), strict=True)
-    ]
+    statuses = [NodeStatus(name, group, 1, "recovering", "", "", "", {"term": 2}) for name in NAMES]
+    statuses[1].details["conflicting_replicas"] = ["r1"] if conflict else []
+    return statuses
 
 
 @pytest.mark.parametrize("conflict", [None, CONFLICT])

@@ -28,7 +28,7 @@ class Simulation:
         self.statistics = Counter()
         self._backups = {name: [Files()] for name in self.cluster.nodes}
         self._rolled_back_names = set()  # may lack data that they acknowledged
-        self._is_faulty = True
+        self._is_faulty = False
         faults = [
             self._change_network,
             self._partition,
@@ -67,10 +67,13 @@ class Simulation:
         return self.statistics
 
     def _run_faults(self):
-        cluster = self.cluster
+        self._run_fault_phase(FAULT_PHASE_MS)
+
+    def _run_fault_phase(self, duration_ms):
+        cluster, self._is_faulty = self.cluster, True
         self._send_request()
         self._inject_fault()
-        cluster.run_for(FAULT_PHASE_MS)
+        cluster.run_for(duration_ms)
         self._stop_faults()
         cluster.run_for(3500)  # until the last delayed duplicate has arrived
         for name in cluster.nodes:
@@ -167,8 +170,7 @@ class Simulation:
             for node in self.cluster.nodes.values():
                 self._reboot(node)
 
-    def _roll_back(self, node):
-        """Damage one disk, unless a majority could then lack an acknowledged entry."""
+    def _list_outdated_names(self):
         nodes = self.cluster.nodes
         self._rolled_back_names = {
             name
@@ -176,7 +178,11 @@ class Simulation:
             if not (nodes[name].replica and nodes[name].replica.is_trusted)
             or nodes[name].disk.files.corrupt_keys
         }
-        if len(self._rolled_back_names | {node.name}) > len(nodes) // 2:
+        return self._rolled_back_names
+
+    def _roll_back(self, node):
+        """Damage one disk, unless a majority could then lack an acknowledged entry."""
+        if len(self._list_outdated_names() | {node.name}) > len(self.cluster.nodes) // 2:
             return
         self._rolled_back_names.add(node.name)
         self._crash(node)

@@ -160,9 +160,17 @@ def test_second_override_from_older_disks_has_a_higher_term():
     cluster.commit(b"confirmed")
     assert cluster.nodes["b"].replica.term > previous_term
     cluster.heal()
-    cluster.run_for(2000)
-    cluster.settle()
+    resync_bypassed_replica(cluster)
     assert cluster.nodes["a"].replica.application.get_commands() == [b"confirmed"]
+
+
+def resync_bypassed_replica(cluster):
+    set_aside_count = cluster.nodes["a"].disk.set_aside_count
+    cluster.run_for(5000)
+    assert cluster.list_stopped_names() == ["a"]
+    assert cluster.nodes["a"].disk.set_aside_count == set_aside_count
+    cluster.resync("a")
+    cluster.settle()
 
 
 def rejoin_after_override(lost_count, new_count):
@@ -178,19 +186,17 @@ def rejoin_after_override(lost_count, new_count):
     cluster.heal()
     cluster.nodes["b"].disk.restore(Files())
     del cluster.history[kept_count:]
-    cluster.allows_divergence = True
     cluster.start("b", overrides_quorum=True)
     for number in range(new_count):
         cluster.commit(b"new%d" % number)
     cluster.start("a")
-    cluster.run_for(2000)
-    cluster.settle()
+    resync_bypassed_replica(cluster)
     return cluster
 
 
 @pytest.mark.parametrize("lost_count", [1, 60])
 @pytest.mark.parametrize("new_count", [1, 30, 200])
-def test_replica_with_entries_that_an_override_lost_starts_over(lost_count, new_count):
+def test_replica_with_entries_that_an_override_lost_needs_a_resync(lost_count, new_count):
     cluster = rejoin_after_override(lost_count, new_count)
     assert cluster.nodes["a"].disk.set_aside_count > 0
     assert cluster.nodes["a"].replica.application.get_commands() == [

@@ -4,6 +4,7 @@ from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from stickystats.consensus.election import Election
 from stickystats.consensus.follower import Follower
@@ -159,7 +160,7 @@ acknowledge_before_sync = count_unsynced_entries(Follower.send_acknowledgement)
 
 
 def ignore_echoed_nonce(self, sender, grant, receive=Election.receive_vote_grant):
-    receive(self, sender, VoteGrant(grant.term, self._raft.boot.nonce, grant.is_trusted))
+    receive(self, sender, replace(grant, candidate_nonce=self._raft.boot.nonce))
 
 
 RULES = [

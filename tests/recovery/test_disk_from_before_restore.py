@@ -6,7 +6,7 @@ import pytest
 
 from stickystats.cluster.backup.archives import create_backup, restore_backup
 from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
-from stickystats.consensus.recovery import MIN_TERM_GAP
+from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from tests.support import ages
 from tests.support.network import run_command, wait_until
 from tests.support.recovery import roll_back_group, save_group, start_ages_network
@@ -25,20 +25,20 @@ def get_highest_term(network):
 
 
 def restore_coordinator(network, backup_path):
-    """Return the replicas' earlier disks, and their term. The restored replicas stay down."""
+    """Return the replicas' earlier disks. The restored replicas stay down."""
     directory = network.directory / "coordinator"
     create_backup(directory, backup_path, PASSPHRASE)
     for _ in range(2):
         run_command("cluster", "restart", directory, "--node", network.get_leader("coordinator"))
     network.create_client().create_analyst("before")
-    disks, term = save_group(network, "coordinator"), get_highest_term(network)
+    disks = save_group(network, "coordinator")
     for name in disks:
         network.reboot_node(name)
     shutil.rmtree(directory)
     client_config_path = network.directory / "client.toml"
     restore_backup(backup_path, directory, PASSPHRASE, lambda _: None, client_config_path)
     network.nodes = {node.name: node for node in list_nodes(network.directory)}
-    return disks, term
+    return disks
 
 
 def wait_for_trusted_replicas(network):
@@ -46,23 +46,39 @@ def wait_for_trusted_replicas(network):
     wait_until(lambda: sorted(network.get_states("coordinator").values()) == expected_states)
 
 
-def test_old_disk_copies_the_restored_group(network, tmp_path):
-    disks, old_term = restore_coordinator(network, tmp_path / "backup")
+def test_old_disk_stops_until_it_is_resynced(network, tmp_path):
+    disks = restore_coordinator(network, tmp_path / "backup")
     network.start_all()
-    assert get_highest_term(network) > old_term
     wait_until(lambda: network.call_api("GET", "/v1/me").status == 200)
     token = network.create_client().create_analyst("after").token
     return_disk(network, disks, token)
 
 
-def test_old_disk_in_the_first_election_leaves_equal_replicas(network, tmp_path):
-    disks, _ = restore_coordinator(network, tmp_path / "backup")
+def test_old_disk_in_the_first_election_does_not_undo_the_restore(network, tmp_path):
+    disks = restore_coordinator(network, tmp_path / "backup")
     network.restore_disk("coordinator-r1", disks["coordinator-r1"])
     network.start_node(*disks)
-    wait_for_trusted_replicas(network)
+    wait_until(lambda: list_stopped_names(network) == list(disks))
+    resync_replica(network, "coordinator-r1")
+    wait_until(lambda: network.call_api("GET", "/v1/me").status == 200)
     assert ages.request_new_counts(network) == {"site-01": ("s1", 10)}
     for name in disks:
-        assert network.call_api("GET", "/v1/analysts/before", node=name).status == 200
+        assert network.call_api("GET", "/v1/analysts/before", node=name).status == 404
+
+
+def list_stopped_names(network):
+    statuses = get_cluster_status(network.directory / "coordinator")
+    return [status.name for status in statuses if status.conflicting_replicas]
+
+
+def resync_replica(network, name):
+    directory = network.directory / "coordinator"
+    assert "its committed history differs" in run_command("cluster", "status", directory).stdout
+    assert not (network.get_data_directory(name) / "damaged").exists()
+    output = run_command("cluster", "resync", directory, "--node", name, "--yes").stdout
+    assert "have different histories" in output
+    wait_for_trusted_replicas(network)
+    assert not list_stopped_names(network)
 
 
 def create_analyst(network, name):
@@ -72,17 +88,19 @@ def create_analyst(network, name):
 
 
 def return_disk(network, disks, token):
-    """Start a follower from `disks`, and require that it alone discards its state."""
-    name = network.get_followers("coordinator")[0]
+    """Start a follower from `disks`, and require that it alone stops until its resync."""
+    name, leader = network.get_followers("coordinator")[0], network.get_leader("coordinator")
     network.restore_disk(name, disks[name])
     network.start_node(name)
-    wait_for_trusted_replicas(network)
+    wait_until(lambda: list_stopped_names(network) == [name])
+    assert network.call_api("GET", "/v1/me", token=token, node=leader).status == 200
+    resync_replica(network, name)
     for node in disks:
         assert network.call_api("GET", "/v1/me", token=token, node=node).status == 200
         assert (network.get_data_directory(node) / "damaged").exists() == (node == name)
 
 
-def test_disk_from_before_old_copies_of_every_disk_copies_the_group(network):
+def test_disk_from_before_old_copies_of_every_disk_stops(network):
     early_disks = save_group(network, "coordinator")
     for name in early_disks:
         network.reboot_node(name)
@@ -111,4 +129,4 @@ def test_disk_of_an_abandoned_override_suspends_no_token(network):
     wait_for_trusted_replicas(network)
     run_command("network", "confirm-sites", directory)
     return_disk(network, late_disks, create_analyst(network, "after"))
-    assert get_highest_term(network) < MIN_TERM_GAP
+    assert get_highest_term(network) < OVERRIDE_TERM_INCREMENT

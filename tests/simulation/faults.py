@@ -9,6 +9,7 @@ from tests.simulation.scheduler import wait_until
 from tests.support.memory_disk import Files, SimulatedCrash
 
 MILLISECONDS_PER_DAY = 86_400_000
+RESYNC_POLL_INTERVAL_MS = 100
 SLOW_RESOURCES = [("send_delay_ms", 100), ("batch_delay_ms", 140), ("cpu_load", 8)]
 
 
@@ -283,3 +284,19 @@ class Faults:
         for node in group.nodes:
             node.overrides_quorum = node.is_held_down = False
             node.start()
+        for node in dead_nodes:
+            self._resync_stopped_node(node, group.rollback_count)
+
+    def _resync_stopped_node(self, node, rollback_count):
+        """As the operator, resync a bypassed replica once it reports a conflict."""
+        group, replica = node.group, node.replica
+        has_caught_up = (
+            replica and replica.is_trusted and not group.history.may_be_discarded(replica)
+        )
+        if group.rollback_count != rollback_count or has_caught_up:
+            return
+        if replica and replica.raft.history.list_blocking_peers():
+            node.resync()
+        self._scheduler.schedule(
+            RESYNC_POLL_INTERVAL_MS, self._resync_stopped_node, node, rollback_count
+        )

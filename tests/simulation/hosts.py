@@ -73,6 +73,7 @@ class Node:
         self.is_disk_full = False
         self.is_held_down = False
         self.overrides_quorum = False
+        self._is_resync_pending = False
         self._override_rollback_count = 0  # `group.rollback_count` at the last overriding boot.
         self.max_protocol_version = MAX_PROTOCOL_VERSION  # Of the code that the next boot runs.
         self.remaining_send_count = inf  # The process crashes when this reaches zero.
@@ -117,6 +118,7 @@ class Node:
                 random=Random(world.random.random()),
                 now_ms=self.get_monotonic_ms(),
                 overrides_quorum=self.overrides_quorum,
+                is_diverged=self._is_resync_pending,
                 unix_time_us=int(1000 * (EPOCH_MS + self._scheduler.now_ms)),
                 read_sensors=lambda: Readings(self.cpu_load),
             )
@@ -128,6 +130,7 @@ class Node:
             world.counters["boot interrupted"] += 1
             self._scheduler.schedule(200, self.start)
             return
+        self._is_resync_pending = False
         if self.overrides_quorum:
             group.repeated_override_count += self._override_rollback_count == group.rollback_count
             self._override_rollback_count = group.rollback_count
@@ -150,6 +153,12 @@ class Node:
                 self._announce_connection(False)
         if restart_delay_ms is not None:
             self._scheduler.schedule(restart_delay_ms, self.start)
+
+    def resync(self):
+        """Discard the state, as `cluster resync` does."""
+        self._world.counters["replica resynced"] += 1
+        self.crash(1)
+        self.disk.files.is_marked_damaged = self._is_resync_pending = True
 
     def pause(self, duration_ms):
         self._busy_until_ms = max(self._busy_until_ms, self._scheduler.now_ms + duration_ms)
@@ -288,11 +297,7 @@ class Node:
 
     def _handle_failure(self, error):
         if isinstance(error, DamagedState):
-            is_discarded = self.name in self.group.history.diverged_names
-            self._world.counters["discarded entry detected"] += is_discarded
-            require(
-                self.disk.files.corrupt_keys or is_discarded, f"P2: {self.name} diverged: {error}"
-            )
+            require(self.disk.files.corrupt_keys, f"P2: {self.name} diverged: {error}")
             self.disk.files.is_marked_damaged = True
         self._world.counters[f"process failure: {type(error).__name__}"] += 1
         self.crash(self._world.random.uniform(1, 400))

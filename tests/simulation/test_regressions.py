@@ -28,7 +28,8 @@ def test_restarted_leader_does_not_continue_a_state_transfer_of_its_term():
     cluster, senders = start_group(), []
     cluster.commit(b"x")
     cluster.run_for(4000)
-    request = encode_message(ChunkRequest(cluster.nodes["a"].raft.term, b"id", 0))
+    raft = cluster.nodes["b"].raft
+    request = encode_message(ChunkRequest(raft.term, raft.get_last_commit(), b"id", 0))
 
     def record_chunk(sender, recipient, message):
         if isinstance(message, Chunk):

@@ -70,6 +70,7 @@ EXPECTED_COVERAGE = {
     "process failure: OSError",
     "process failure: SimulatedCrash",
     "quorum overridden",
+    "replica resynced",
     "rebinding refused",
     "release of visits",
     "release pinned",

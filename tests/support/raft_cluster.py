@@ -114,7 +114,8 @@ class Node:
     def __init__(self, name, random):
         self.name = name
         self.disk = MemoryDisk(random)
-        self.replica = self.restored_index = None
+        self.replica = None
+        self.is_resync_pending = False
         self.paused_until_ms = 0
         self.sync_ms = (0.2, 2)  # the range of a disk job's duration
         self.timer_ms = inf
@@ -145,8 +146,7 @@ class RaftCluster:
         self.blocked_links = set()
         self.filter_message = None  # (sender, recipient, message) -> whether to deliver it
         self.send_to_peer = None  # (sender, peer, payload)
-        self.allows_divergence = False
-        self.history = []  # (command, digest) in applied order
+        self.history = []  # (command, digest) in applied order; `None` skips the check
         self.read_count = 0
         self._leaders = {}  # term -> boot
         self.election_reasons = {}  # by term
@@ -186,7 +186,7 @@ class RaftCluster:
                 random=Random(self.random.random()),
                 now_ms=self.now_ms,
                 overrides_quorum=overrides_quorum,
-                restored_index=node.restored_index,
+                is_diverged=node.is_resync_pending,
                 unix_time_us=10**15 + int(self.now_ms * 1000),
                 read_sensors=lambda: Readings(
                     node.cpu_load,
@@ -200,7 +200,7 @@ class RaftCluster:
         except (SimulatedCrash, OSError):
             self.schedule(50, lambda: self.start(name))
             return
-        node.timer_ms, node.paused_until_ms = inf, 0
+        node.timer_ms, node.paused_until_ms, node.is_resync_pending = inf, 0, False
         self.call(name, lambda replica: None)
         self._announce_connection(name, True)
 
@@ -216,6 +216,18 @@ class RaftCluster:
         if files is not None:
             self.nodes[name].disk.restore(files)
         self.start(name)
+
+    def resync(self, name):
+        """Discard the state of replica `name`, as `cluster resync` does."""
+        node = self.nodes[name]
+        self.crash(name)
+        node.disk.files.is_marked_damaged = node.is_resync_pending = True
+        self.start(name)
+
+    def list_stopped_names(self):
+        """Return the running replicas that report a conflict between histories."""
+        nodes = (node for node in self.nodes.values() if node.replica)
+        return [node.name for node in nodes if node.raft.history.list_blocking_peers()]
 
     def campaign(self, name):
         self.call(name, lambda replica: replica.raft.election.start_campaign("test"))
@@ -300,10 +312,8 @@ class RaftCluster:
 
     def _handle_failure(self, node, error):
         if isinstance(error, DamagedState):
-            is_expected = node.disk.files.corrupt_keys or self.allows_divergence
-            require(is_expected, f"{node.name} diverged: {error}")
+            require(node.disk.files.corrupt_keys, f"{node.name} discards its state: {error}")
             node.disk.open().database.mark_damaged()
-            node.restored_index = None
         self.crash(node.name)
         self.schedule(self.random.uniform(1, 500), lambda: self.start(node.name))
 
@@ -327,6 +337,8 @@ class RaftCluster:
         self.call(recipient, lambda replica: replica.receive(sender, payload))
 
     def _check_apply(self, application, command):
+        if self.history is None:
+            return
         index = application.command_count - 1
         if index == len(self.history):
             self.history.append((command, application.digest))

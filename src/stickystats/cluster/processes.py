@@ -173,7 +173,11 @@ async def _start_nodes(
             if not reasons:
                 return list(started)
             summary = "; ".join(reasons[:MAX_REPORTED_REASONS])
-            diverged = [it for it in statuses if it.details.get("is_diverged")]
+            diverged = [
+                status
+                for status in statuses
+                if status.details.get("is_diverged") or status.conflicting_replicas
+            ]
             if reasons == list(map(describe_recovery, diverged)):  # Only a resync ends these.
                 raise ClusterError(f"the cluster is not ready: {summary}")
             if time.monotonic() > deadline_s:

@@ -1,4 +1,4 @@
-"""Replaces a diverged replica's state with a peer's, unless that would lose a commitment."""
+"""Replaces the state of a replica that has diverged, or has another history, with a peer's."""
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -23,7 +23,9 @@ from stickystats.runtime.net.rpc import RpcUnavailable
 class ResyncPlan(NamedTuple):
     leader: Node
     source: Node
-    missing_commitments: list[str]  # Those that `source` lacks. Another replica has each.
+    missing_commitments: list[str]  # Those that `source` lacks.
+    # Whether the replica's history is given up. Otherwise another replica has each commitment.
+    discards_history: bool = False
 
 
 class OnlyCopyError(ValueError):
@@ -33,12 +35,12 @@ class OnlyCopyError(ValueError):
 
 
 def resync_replica(directory: Path, name: str, confirm: Callable[[ResyncPlan], None]) -> ResyncPlan:
-    """`confirm` is called if the plan has `missing_commitments`. It may raise."""
+    """`confirm` is called if the plan discards a history or a commitment. It may raise."""
     nodes = list_members(directory)
     (node,) = select_nodes(nodes, name, None)
     members = [member for member in nodes if member.name in node.config.peers]
     plan = uvloop.run(_plan_resync(node, members))
-    if plan.missing_commitments:
+    if plan.missing_commitments or plan.discards_history:
         confirm(plan)
         # The replica with the other copy may have been emptied during the prompt.
         plan = uvloop.run(_plan_resync(node, members))
@@ -50,6 +52,10 @@ async def _plan_resync(node: Node, members: list[Node]) -> ResyncPlan:
     async with StatusClient() as client:
         statuses = {status.name: status for status in await client.get_statuses(members)}
         nodes = {member.name: member for member in members if statuses[member.name].state != "down"}
+        if statuses[node.name].conflicting_replicas:
+            source = nodes[_select_history_source(statuses[node.name], statuses)]
+            missing = await _list_missing_commitments(client, node, [source])
+            return ResyncPlan(source, source, missing[source.name], discards_history=True)
         leader_name, source_names = _select_sources(statuses[node.name], statuses)
         peers = [member for member in nodes.values() if member != node]
         missing = await _list_missing_commitments(client, node, peers)
@@ -57,6 +63,19 @@ async def _plan_resync(node: Node, members: list[Node]) -> ResyncPlan:
         raise OnlyCopyError(node.name, sorted(only_copies))
     source_name = min(source_names, key=lambda name: (len(missing[name]), name != leader_name))
     return ResyncPlan(nodes[leader_name], nodes[source_name], missing[source_name])
+
+
+def _select_history_source(target: NodeStatus, statuses: dict[str, NodeStatus]) -> str:
+    """Return the most advanced replica of the other history. The group may have no leader."""
+    candidates = [
+        status
+        for status in statuses.values()
+        if status.state == "leader"
+        or (status.name in target.conflicting_replicas and status.state != "down")
+    ]
+    if not candidates:
+        raise ValueError(f"{target.conflicting_replicas[0]} has the other history; start it first")
+    return max(candidates, key=lambda it: (it.state == "leader", it.details["commit_index"])).name
 
 
 def _select_sources(target: NodeStatus, statuses: dict[str, NodeStatus]) -> tuple[str, list[str]]:

@@ -1,13 +1,13 @@
 """The operator's control of tokens, which needs no administrator's token."""
 
 import tomllib
-from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import tomli_w
 from msgspec.structs import replace
 
+from stickystats.cluster.checkpoint_edit import edit_checkpoint
 from stickystats.cluster.monitoring.status import (
     get_cluster_status,
     list_members_with_running_addresses,
@@ -19,7 +19,6 @@ from stickystats.coordinator.state.registry.tokens import create_token, hash_tok
 from stickystats.filesystem.presence import is_present
 from stickystats.migrations.checkpoints import mark_restored_state, read_coordinator_state
 from stickystats.runtime.files import open_private_file
-from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
 
 
 def reset_token(directory: Path, name: str, client_config_path: Path | None = None) -> str:
@@ -48,19 +47,10 @@ def suspend_restored_tokens(data_directory: Path) -> CoordinatorState:
 
     The result must depend on the backup alone, since each machine may restore it separately.
     """
-    with closing(RecordDatabase(data_directory, data_directory, lambda error: None)) as database:
-        if (checkpoint := database.open()) is None:
-            raise ValueError("the backup has no checkpoint")
-        encoded = mark_restored_state(checkpoint.state)
-        state = read_coordinator_state(encoded)
-        database.write_checkpoint(replace(checkpoint, state=encoded), [])
-    # SQLite ignores a failed WAL checkpoint in `close`, and deletes the WAL only after a success.
-    if is_present(data_directory / f"{DATABASE_NAME}-wal"):
-        raise OSError(
-            f"cannot write {data_directory / DATABASE_NAME}: its WAL checkpoint failed; check the "
-            "disk and its free space, and repeat the restore"
-        )
-    return state
+    checkpoint = edit_checkpoint(
+        data_directory, lambda backup: replace(backup, state=mark_restored_state(backup.state))
+    )
+    return read_coordinator_state(checkpoint.state)
 
 
 def _read_client_config(path: Path) -> dict[str, Any]:

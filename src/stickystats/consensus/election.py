@@ -95,7 +95,8 @@ class Election:
     def request_pre_vote(self, name: str) -> None:
         raft = self._raft
         if self._pre_votes is not None:
-            raft.outbox.append((name, PreVoteRequest(raft.term, *raft.log.get_last_position())))
+            position = raft.log.get_last_position()
+            raft.outbox.append((name, PreVoteRequest(raft.term, raft.get_last_commit(), *position)))
 
     def _is_log_acceptable(self, request: PreVoteRequest | VoteRequest) -> bool:
         position = (request.last_term, request.last_index)
@@ -119,9 +120,9 @@ class Election:
         )
         is_vacant = not has_leader and request.term >= raft.term
         is_granted = is_vacant and self._is_log_acceptable(request)
-        if is_granted:
-            raft.history.skip_lost_terms(request.term)
-        reply = PreVoteReply(raft.term, request.term, is_granted, raft.is_trusted)
+        reply = PreVoteReply(
+            raft.term, raft.get_last_commit(), request.term, is_granted, raft.is_trusted
+        )
         position = (request.last_term, request.last_index)
         own_position = raft.log.get_last_position()
         if (position, raft.ranks[sender]) > (own_position, raft.ranks[raft.name]):
@@ -146,7 +147,9 @@ class Election:
 
     def receive_pre_vote_reply(self, sender: str, reply: PreVoteReply) -> None:
         is_current = reply.candidate_term == self._raft.term
-        if self._pre_votes is not None and reply.is_granted and is_current:
+        if self._pre_votes is None or not reply.is_granted or not is_current:
+            return
+        if self._raft.history.accept_vote(sender, reply.last_commit):
             self._pre_votes[sender] = reply.is_trusted
             self._count_pre_votes()
 
@@ -160,12 +163,13 @@ class Election:
     def start_campaign(self, reason: str) -> None:
         raft = self._raft
         self.campaign_reason = reason
-        raft.enter_term(raft.history.get_campaign_term())
+        raft.enter_term(raft.term + 1)
         raft.vote = raft.boot
         self.campaign_count += 1
         self._votes = {raft.name: raft.is_trusted}
         self._schedule_retry()
-        request = VoteRequest(raft.term, raft.boot.nonce, *raft.log.get_last_position())
+        position = raft.log.get_last_position()
+        request = VoteRequest(raft.term, raft.get_last_commit(), raft.boot.nonce, *position)
         raft.outbox.extend((name, request) for name in raft.peer_names)
 
     def can_vote_for(self, candidate: Boot) -> bool:
@@ -183,7 +187,8 @@ class Election:
             raft.vote = candidate
             self._pre_votes = None
             self.postpone()
-            raft.send_after_sync(sender, VoteGrant(raft.term, request.nonce, raft.is_trusted))
+            grant = VoteGrant(raft.term, raft.get_last_commit(), request.nonce, raft.is_trusted)
+            raft.send_after_sync(sender, grant)
         elif (
             raft.vote is None
             and raft.name not in raft.slow_names
@@ -198,7 +203,9 @@ class Election:
 
         Counterexample: as in `can_vote_for`, with delayed duplicates of the first boot's votes.
         """
-        if self._votes is not None and grant.candidate_nonce == self._raft.boot.nonce:
+        if self._votes is None or grant.candidate_nonce != self._raft.boot.nonce:
+            return
+        if self._raft.history.accept_vote(sender, grant.last_commit):
             self._votes[sender] = grant.is_trusted
             self.count_votes()
 

@@ -10,11 +10,7 @@ class DamagedState(Exception):
 
 
 class DivergedState(DamagedState):
-    """The local history is not the group's. No verification of the local files can refute that."""
-
-
-class UnknownAncestry(DivergedState):
-    """The applied state predates every term that the leader's checkpoint lists."""
+    """The operator has discarded the local state. No verification of its files can undo that."""
 
 
 class RestartRequired(Exception):
@@ -29,6 +25,14 @@ def describe_unsupported_version(group_version: int, max_version: int) -> str:
     return (
         f"the group uses protocol version {group_version}, but this release supports versions up "
         f"to {max_version}; upgrade stickystats"
+    )
+
+
+def describe_history_conflict(peer_names: list[str]) -> str:
+    return (
+        f"it has stopped, because its committed history differs from that of "
+        f"{', '.join(peer_names)}. Either side can have the only copy of confirmed changes: select "
+        'one by "Resolve two histories" in docs/runbook.md, and run `cluster resync` on the other'
     )
 
 

@@ -2,9 +2,8 @@
 
 from typing import TYPE_CHECKING
 
-from stickystats.consensus.errors import DivergedState
-from stickystats.consensus.lineage import UNKNOWN_BOOT_ID, compute_boot_id
-from stickystats.consensus.messages import Acknowledgement, Append, Boot, LineageAppend, Rejection
+from stickystats.consensus.lineage import compute_boot_id
+from stickystats.consensus.messages import Acknowledgement, Append, Boot, EntryId, Rejection
 
 if TYPE_CHECKING:
     from stickystats.consensus.raft import Raft
@@ -24,20 +23,20 @@ class Follower:
         raft, log = self._raft, self._raft.log
         if message.round_number > self._round_number:
             self._round_number = message.round_number
-        index = message.previous_index
-        boot_id = UNKNOWN_BOOT_ID
-        if isinstance(message, LineageAppend):
-            boot_id = message.previous_boot_id
-        if not self._has_entry(index, message.previous_term, boot_id):
-            self._reject_append(message)
+        index, boot_id = message.previous_index, message.previous_boot_id
+        if not log.contains_entry(EntryId(index, message.previous_term, boot_id)):
+            self._reject_append(message, index, message.previous_term)
             return
         for entry in message.entries:
             index += 1
             if index <= log.last_index:
                 if isinstance(entry.payload, Boot):
                     boot_id = compute_boot_id(entry.payload)
-                if self._has_entry(index, entry.term, boot_id):
+                if log.contains_entry(EntryId(index, entry.term, boot_id)):
                     continue
+                if index <= raft.commit_index or log.get_term(index) == entry.term:
+                    self._reject_append(message, index, entry.term)
+                    return
                 raft.truncate_log(index - 1)
             log.append(entry)
         if index > self.received_index:
@@ -51,30 +50,28 @@ class Follower:
         index = min(self._leader_commit_index, self.received_index)
         self._raft.commit_index = max(self._raft.commit_index, index)
 
-    def _has_entry(self, index: int, term: int, boot_id: int) -> bool:
-        log = self._raft.log
-        is_present = term <= log.base_term if index < log.base_index else log.contains(index, term)
-        if not is_present and index <= self._raft.commit_index:
-            # Possible only after a rollback.
-            raise DivergedState(f"committed entry {index} differs from the leader's (term {term})")
-        if is_present and log.lineage.conflicts_with(index, boot_id):
-            raise DivergedState(
-                f"entry {index} (term {term}) has another history than the leader's"
-            )
-        return is_present
-
-    def _reject_append(self, message: Append) -> None:
-        raft = self._raft
-        self.needs_state_transfer |= message.is_log_start
-        hint_index = raft.log.find_possible_match(message.previous_index, message.previous_term)
+    def _reject_append(self, message: Append, index: int, term: int) -> None:
+        """Answer `message`, which shows that this log lacks the leader's entry at `index`."""
+        raft, log = self._raft, self._raft.log
+        if index <= raft.commit_index:  # Possible only after a rollback.
+            raft.history.report_conflict(self.leader_name, message.last_commit, message.term)
+            return
+        if log.contains(index, term):
+            # Two histories used this term, so none of its entries is known to be the leader's.
+            raft.truncate_log(max(log.find_possible_match(index, term - 1), raft.commit_index))
+            self.received_index = min(self.received_index, log.last_index)
+        elif message.is_log_start and index <= log.last_index:
+            raft.truncate_log(index - 1)  # Otherwise a later entry could match the checkpoint.
+        self.needs_state_transfer |= message.is_log_start and index == message.previous_index
+        hint_index = log.find_possible_match(index, term)
         rejection = Rejection(
             raft.term,
             raft.boot.nonce,
             raft.is_trusted,
             self._round_number,
-            message.previous_index,
+            index,
             hint_index,
-            raft.log.get_term(hint_index),
+            log.get_term(hint_index),
         )
         raft.send_after_sync(self.leader_name, rejection)
 

@@ -4,16 +4,11 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from stickystats.consensus.fanout import Fanout
-from stickystats.consensus.history import FULL_SUPPORT_LEVEL
-from stickystats.consensus.lineage import LINEAGE_PROTOCOL_VERSION
 from stickystats.consensus.messages import (
     Acknowledgement,
     Append,
     Boot,
     Entry,
-    LineageAppend,
-    QuorumProof,
-    QuorumRequest,
     ReadReply,
     Rejection,
     TimeoutNow,
@@ -32,7 +27,6 @@ class Progress:
     is_probing: bool = False  # no entries are sent until the follower confirms `sent_index`
     is_trusted: bool = False
     is_nonce_proposed: bool = False
-    is_empty: bool = False  # its latest rejection offered no entry
     match_index: int = 0
     trusted_match_index: int = 0
     round_number: int = 0
@@ -40,8 +34,6 @@ class Progress:
     sent_round_number: int = 0
     sent_commit_index: int = 0
     awaited_index: int = 0  # the follower waits for this index to commit
-    quorum_request: QuorumRequest | None = None
-    quorum_round_number: int = 0  # the first round after `quorum_request` arrived
 
 
 class PendingRead(NamedTuple):
@@ -87,10 +79,6 @@ class Leader:
                 progress.sent_index = reply.received_index
                 progress.is_probing = False
         elif reply.rejected_index > progress.match_index:
-            progress.is_empty = reply.hint_index == 0
-            if self._is_copy_deferred(progress):
-                progress.is_probing = True
-                return
             index = self._raft.log.find_possible_match(reply.hint_index, reply.hint_term)
             index = max(index, progress.match_index)
             if index < progress.sent_index or not progress.is_probing:
@@ -138,43 +126,6 @@ class Leader:
         index = raft.quorum.get_index(trusted_indexes, indexes)
         if index >= self.first_index and index > raft.commit_index:
             raft.commit_index = index
-
-    def get_support_level(self) -> int:
-        """Return how far this term's first entry has been replicated.
-
-        The level is `FULL_SUPPORT_LEVEL` once it is committed, 1 while a majority or a trusted
-        replica stores it, and otherwise 0.
-        """
-        raft, first_index = self._raft, self.first_index
-        if raft.commit_index >= first_index:
-            return FULL_SUPPORT_LEVEL
-        holders = {name: it for name, it in self.progress.items() if it.match_index >= first_index}
-        has_majority = raft.quorum.is_reached(dict.fromkeys((raft.name, *holders), True))
-        return int(has_majority or raft.is_trusted or any(it.is_trusted for it in holders.values()))
-
-    def _is_copy_deferred(self, progress: Progress) -> bool:
-        """† Without support, an empty follower gets no entry until every other follower has them.
-
-        Counterexample: A starts with a disk of a longer lost history, B with an empty one, and C
-        reboots. B copies A, and C discards its committed entries for that majority.
-        """
-        return (
-            (progress.is_empty or progress.nonce is None)
-            and self.get_support_level() == 0
-            and any(
-                not it.is_empty and it.match_index < self.first_index
-                for it in self.progress.values()
-            )
-        )
-
-    def answer_quorum_request(self, sender: str, request: QuorumRequest) -> None:
-        """Send a proof once a round after `request` is confirmed. Each append repeats `request`."""
-        progress = self.progress[sender]
-        if progress.quorum_request != request:
-            progress.quorum_request, progress.quorum_round_number = request, self._round_number + 1
-            self._is_round_due = True
-        elif self._is_round_confirmed(progress.quorum_round_number):
-            self._raft.outbox.append((sender, QuorumProof(self._raft.term, request)))
 
     def add_read(self, requester: str, request_id: bytes) -> None:
         read = self.reads.get(requester)
@@ -322,22 +273,20 @@ class Leader:
     ) -> None:
         raft = self._raft
         index = progress.sent_index
-        if is_commit_due:
+        # A follower thus stores the term's first commit with the term's first confirmed command.
+        if is_commit_due or progress.sent_commit_index < self.first_index:
             progress.sent_commit_index = raft.commit_index
-        fields = (
+        message = Append(
             raft.term,
+            raft.get_last_commit(),
             index,
             raft.log.get_term(index),
+            raft.log.lineage.get_boot_id(index),
             entries,
             progress.sent_commit_index,
             self._round_number,
-            index == raft.log.base_index and not self._is_copy_deferred(progress),
+            index == raft.log.base_index,
         )
-        if raft.get_peer_version(name) < LINEAGE_PROTOCOL_VERSION:
-            message = Append(*fields)
-        else:
-            boot_id = raft.log.lineage.get_boot_id(index)
-            message = LineageAppend(*fields, boot_id, self.get_support_level())
         raft.outbox.append((name, message))
         progress.sent_index += len(entries)
         progress.sent_round_number = self._round_number

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from operator import attrgetter
 
 from stickystats.consensus.lineage import Lineage
-from stickystats.consensus.messages import Boot, Entry
+from stickystats.consensus.messages import Boot, Entry, EntryId
 
 ENTRY_OVERHEAD_BYTES = 128
 
@@ -37,6 +37,17 @@ class Log:
 
     def contains(self, index: int, term: int) -> bool:
         return self.base_index <= index <= self.last_index and self.get_term(index) == term
+
+    def get_entry_id(self, index: int) -> EntryId:
+        return EntryId(index, self.get_term(index), self.lineage.get_boot_id(index))
+
+    def contains_entry(self, entry_id: EntryId) -> bool:
+        """Return whether the entry is provably in this log or in its checkpoint."""
+        index = entry_id.index
+        if index > self.last_index:
+            return False
+        term = self.get_term(index) if index >= self.base_index else self.lineage.get_term(index)
+        return term == entry_id.term and not self.lineage.conflicts_with(index, entry_id.boot_id)
 
     def get_size_bytes(self, after_index: int, through_index: int) -> int:
         base_index = self.base_index

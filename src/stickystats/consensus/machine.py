@@ -1,13 +1,7 @@
 """The applied state: the application, its records and the bookkeeping that a checkpoint carries."""
 
-from stickystats.consensus.errors import (
-    DivergedState,
-    UnknownAncestry,
-    UnsupportedFormat,
-    describe_unsupported_version,
-)
+from stickystats.consensus.errors import UnsupportedFormat, describe_unsupported_version
 from stickystats.consensus.interface import Application, Migration
-from stickystats.consensus.lineage import Lineage
 from stickystats.consensus.messages import Boot, Checkpoint, Entry
 from stickystats.consensus.storage.overlay import Overlay
 from stickystats.versions import BASE_PROTOCOL_VERSION
@@ -66,28 +60,3 @@ class Machine:
         if version > self._max_version:
             raise UnsupportedFormat(describe_unsupported_version(version, self._max_version))
         self.protocol_version = version
-
-    def check_ancestry(self, checkpoint: Checkpoint, lineage: Lineage) -> None:
-        """Raise `DivergedState` unless the later `checkpoint` extends the applied state.
-
-        An incremental transfer keeps the local records, which is wrong if a quorum override has
-        discarded the entries that wrote them.
-        """
-        terms = [term for index, term in checkpoint.term_starts if index <= self.applied_index]
-        if self.applied_index and not terms:
-            raise UnknownAncestry(
-                f"applied entry {self.applied_index} precedes the leader's last "
-                f"{len(checkpoint.term_starts)} terms"
-            )
-        leader_lineage = Lineage()
-        leader_lineage.restore_checkpoint(checkpoint)
-        if self.applied_index and (
-            terms[-1:] != [self.applied_term]
-            or lineage.conflicts_with(
-                self.applied_index, leader_lineage.get_boot_id(self.applied_index)
-            )
-        ):
-            raise DivergedState(
-                f"applied entry {self.applied_index} (term {self.applied_term}) is not in the "
-                "leader's history"
-            )

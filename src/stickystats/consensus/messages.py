@@ -48,46 +48,54 @@ class Checkpoint(Compact):
     protocol_version: int = BASE_PROTOCOL_VERSION
 
 
+class EntryId(Compact):
+    """Identifies an entry and every earlier one, also across rollbacks. See `lineage`."""
+
+    index: int
+    term: int
+    boot_id: int
+
+
 class BaseMessage(Compact):
     term: int  # the sender's
 
 
-class PreVoteRequest(BaseMessage, tag=1):
+class CheckedMessage(BaseMessage):
+    """A message that is dropped if its sender has another history. See `history`."""
+
+    last_commit: EntryId  # the sender's
+
+
+class PreVoteRequest(CheckedMessage, tag=1):
     last_term: int
     last_index: int
 
 
-class PreVoteReply(BaseMessage, tag=2):
+class PreVoteReply(CheckedMessage, tag=2):
     candidate_term: int
     is_granted: bool
     is_trusted: bool
 
 
-class VoteRequest(BaseMessage, tag=3):
+class VoteRequest(CheckedMessage, tag=3):
     nonce: bytes
     last_term: int
     last_index: int
 
 
-class VoteGrant(BaseMessage, tag=4):
+class VoteGrant(CheckedMessage, tag=4):
     candidate_nonce: bytes
     is_trusted: bool
 
 
-class Append(BaseMessage, tag=5):
+class Append(CheckedMessage, tag=5):
     previous_index: int
     previous_term: int
+    previous_boot_id: int
     entries: list[Entry]
     commit_index: int
     round_number: int  # a follower acknowledges each new round without waiting for a sync
     is_log_start: bool  # the leader has compacted everything through `previous_index`
-
-
-class LineageAppend(Append, tag=300):
-    """Replaces `Append` between two replicas that support protocol version 8."""
-
-    previous_boot_id: int  # see `lineage`
-    support_level: int  # see `Leader.get_support_level`
 
 
 class Acknowledgement(BaseMessage, tag=6):
@@ -120,22 +128,17 @@ class ReadReply(BaseMessage, tag=10):
     commit_index: int
 
 
-class QuorumRequest(BaseMessage, tag=301):
-    """Asks the leader of `term` to confirm a new round, in which the sender takes no part."""
+class HistoryConflict(BaseMessage, tag=19):
+    """One of the two replicas lacks an entry that the other has committed."""
 
-    nonce: bytes
-    own_term: int  # the sender's, which must not depose the leader
-
-
-class QuorumProof(BaseMessage, tag=302):
-    request: QuorumRequest
+    recipient_commit: EntryId  # the `last_commit` of the message that showed it
 
 
 class TimeoutNow(BaseMessage, tag=11):
     """The leader's instruction to start an election without a pre-vote."""
 
 
-class ChunkRequest(BaseMessage, tag=12):
+class ChunkRequest(CheckedMessage, tag=12):
     request_id: bytes
     first_revision: int
     has_state: bool = True  # the transfer would overwrite entries that the sender has applied
@@ -215,14 +218,12 @@ Message = (
     | VoteRequest
     | VoteGrant
     | Append
-    | LineageAppend
     | Acknowledgement
     | Rejection
     | Proposal
     | ReadRequest
     | ReadReply
-    | QuorumRequest
-    | QuorumProof
+    | HistoryConflict
     | TimeoutNow
     | ChunkRequest
     | Chunk

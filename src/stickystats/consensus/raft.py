@@ -14,23 +14,23 @@ from hashlib import sha256
 from random import Random
 
 from stickystats.consensus.election import Election
-from stickystats.consensus.errors import DivergedState
 from stickystats.consensus.follower import Follower
-from stickystats.consensus.history import HistoryGuard
+from stickystats.consensus.history import HistoryConflicts
 from stickystats.consensus.leader import Leader
 from stickystats.consensus.messages import (
     Acknowledgement,
     Append,
     BaseMessage,
     Boot,
+    CheckedMessage,
     Checkpoint,
     Entry,
+    EntryId,
+    HistoryConflict,
     Message,
     PreVoteReply,
     PreVoteRequest,
     Proposal,
-    QuorumProof,
-    QuorumRequest,
     ReadRequest,
     Rejection,
     TimeoutNow,
@@ -41,7 +41,6 @@ from stickystats.consensus.quorum import Quorum
 from stickystats.consensus.recovery import UNKNOWN_INDEX, Recovery
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.segments import Batch
-from stickystats.versions import BASE_PROTOCOL_VERSION
 
 MAX_UNSYNCED_MESSAGES = 256
 MIN_PAUSE_MS = 1000  # A timer that is this late shows that the whole process was paused.
@@ -76,7 +75,6 @@ class Raft:
         self.disconnected_names: set[str] = set()
         self.slow_names: set[str] = set()  # set by `Selection`
         self.create_cold_start_command: Callable[[], bytes | None] = lambda: None
-        self.get_peer_version: Callable[[str], int] = lambda _: BASE_PROTOCOL_VERSION
         self.ranks = {name: compute_rank(name) for name in (self.name, *peer_names)}
 
         self.log = recovery.log
@@ -102,12 +100,15 @@ class Raft:
         self.follower: Follower | None = None
         self.leader_name: str | None = None  # unset while the leader is suspected
         self.election = Election(self)
-        self.history = HistoryGuard(self)
+        self.history = HistoryConflicts(self)
         self._proposals: list[bytes] = []
         self._proposal_bytes = 0
 
     def get_deadline_ms(self) -> float:
         return (self.leader or self.election).deadline_ms
+
+    def get_last_commit(self) -> EntryId:
+        return self.log.get_entry_id(self.commit_index)
 
     def tick(self, now_ms: float) -> None:
         elapsed_ms, self.now_ms = now_ms - self.now_ms, now_ms
@@ -122,7 +123,7 @@ class Raft:
                 self.election.extend_timeouts(stall_ms)
 
     def set_connected(self, name: str, is_connected: bool) -> None:
-        self.history.rejected_terms.pop(name, None)  # It may have restarted with another disk.
+        self.history.remove_peer(name)
         if is_connected:
             self.disconnected_names.discard(name)
             self.election.request_pre_vote(name)
@@ -136,7 +137,11 @@ class Raft:
                 self.election.record_leader_loss()
 
     def receive(self, sender: str, message: BaseMessage) -> None:
-        if self.history.rejected_terms and self.history.intercept_message(sender, message):
+        if isinstance(message, CheckedMessage):
+            if not self.history.accept_message(sender, message):
+                return
+        elif isinstance(message, HistoryConflict):
+            self.history.receive_report(sender, message)
             return
         if message.term > self.term and not isinstance(message, PreVoteRequest):
             self.enter_term(message.term)
@@ -144,19 +149,14 @@ class Raft:
         # In order of frequency.
         if isinstance(message, Append):
             if not is_current:
-                if self.history.check_abandoned_term(sender, message):
-                    return
                 # The term deposes the stale leader; the other fields claim nothing.
-                self.outbox.append((sender, PreVoteReply(self.term, message.term, False, False)))
+                reply = PreVoteReply(self.term, self.get_last_commit(), message.term, False, False)
+                self.outbox.append((sender, reply))
             elif not self.leader:
                 self.follower = self.follower or Follower(self, sender)
                 self.leader_name = sender
                 self.election.record_leader_contact()
-                self.history.record_append(message)
-                try:
-                    self.follower.receive_append(message)
-                except DivergedState as error:
-                    self.history.resolve_conflict(error, sender)
+                self.follower.receive_append(message)
         elif isinstance(message, (Acknowledgement, Rejection)):
             if is_current and self.leader:
                 self.leader.receive_reply(sender, message)
@@ -169,11 +169,7 @@ class Raft:
                 self._receive_proposal(sender, message)
             case ReadRequest() if is_current and self.leader:
                 self.leader.add_read(sender, message.request_id)
-            case QuorumRequest() if is_current and self.leader:
-                self.leader.answer_quorum_request(sender, message)
-            case QuorumProof():
-                self.history.receive_quorum_proof(message)
-            case PreVoteRequest() if not self.history.is_term_withheld(message.term):
+            case PreVoteRequest():
                 self.election.receive_pre_vote_request(sender, message)
             case PreVoteReply():
                 self.election.receive_pre_vote_reply(sender, message)

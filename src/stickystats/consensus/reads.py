@@ -34,8 +34,6 @@ class Reads:
 
     def receive_reply(self, reply: ReadReply) -> None:
         raft = self._raft
-        if reply.request_id == raft.boot.nonce:
-            return raft.history.record_commit_proof(reply.term)
         if raft.follower and reply.term == raft.term:
             raft.follower.advance_commit(reply.commit_index)
         if self._requested and reply.request_id == self._get_request_id():

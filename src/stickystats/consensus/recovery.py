@@ -16,8 +16,6 @@ logger = logging.getLogger(__name__)
 
 # An overridden replica may have forgotten terms, and two leaders must never share one.
 OVERRIDE_TERM_INCREMENT = 1_000_000
-# Two terms that differ by more have an override or a restore between them.
-MIN_TERM_GAP = OVERRIDE_TERM_INCREMENT // 2
 # The required index after an unreadable log, which may have held any entry.
 UNKNOWN_INDEX = 1 << 62
 
@@ -25,7 +23,7 @@ UNKNOWN_INDEX = 1 << 62
 def compute_unused_term(term: int, unix_time_us: int) -> int:
     """Return a term above every one that the group has used since a disk recorded `term`.
 
-    The disk may predate an override or a restore, which only the clock then accounts for.
+    The disk may predate an override, which only the clock then accounts for.
     """
     return max(term + OVERRIDE_TERM_INCREMENT, unix_time_us)
 
@@ -43,6 +41,7 @@ class Recovery:
         has_peers: bool,
         overrides_quorum: bool,
         unix_time_us: int = 0,
+        is_diverged: bool = False,
     ) -> None:
         self._disk = disk
         self.log = Log()
@@ -80,6 +79,9 @@ class Recovery:
             self.checkpoint = None
         witness = decode_witness(disk.witness.read())
         self._align_with_checkpoint()
+        if is_diverged and self._is_database_damaged:
+            # A resync yields an empty disk: this term and these commits may be of another history.
+            self.term, self.vote, self.required_index, self.required_term = 0, None, 0, 0
         self.is_trusted = not self.damage and self.is_disk_current(witness)
         if self.is_trusted and witness:
             self.commit_index = max(self.commit_index, witness.anchor.commit_index)
@@ -115,7 +117,7 @@ class Recovery:
         # A disk from another history can have later terms without those entries.
         index, boot_id = witness.anchor
         own_boot_id = self.log.lineage.get_boot_id(index)
-        if UNKNOWN_BOOT_ID in (boot_id, own_boot_id):  # As under protocol version 7.
+        if UNKNOWN_BOOT_ID in (boot_id, own_boot_id):  # One of them predates protocol version 8.
             has_history = (witness.term, witness.vote, witness.last_position) in self._last_states
         else:
             has_history = boot_id == own_boot_id

@@ -3,7 +3,7 @@
 For each batch of inputs, a host calls `tick`, then delivers the inputs (`receive`, `set_connected`,
 `complete_log_write`, `DiskJob.complete`, calls into the application), then calls `flush` and
 performs its output. It starts a batch no later than `get_deadline_ms`. After `DamagedState` from
-any call, it boots a new replica. For `DivergedState`, it calls `Database.mark_damaged` first.
+any call, it boots a new replica.
 
 Most batches hold only messages for the application, and their flush skips the consensus steps. A
 host that adds an input other than a method of `Replica` to such a batch calls `request_consensus`.
@@ -22,6 +22,7 @@ from stickystats.consensus.interface import Application, Group, Migration, Peer,
 from stickystats.consensus.leadership.paths import PATH_PREFIX
 from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.leadership.selection import Selection
+from stickystats.consensus.lineage import NONCE_PREFIX
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import (
     HEADER_BYTES,
@@ -84,7 +85,7 @@ class Replica(Generic[A]):
         random: Random,
         now_ms: float,
         overrides_quorum: bool = False,
-        restored_index: int | None = None,
+        is_diverged: bool = False,
         unix_time_us: int = 0,
         read_sensors: Callable[[], Readings] = Readings,
         create_migration: Callable[[Group, A], Migration] | None = None,
@@ -92,12 +93,14 @@ class Replica(Generic[A]):
         """Boot from `disk`, blocking. `random` yields the boot nonce, so it must never repeat.
 
         `overrides_quorum` trusts the disk whatever its age, which can lose committed entries.
-        `restored_index` is that of the checkpoint that a restore wrote to `disk`, at any time.
-        The first term after either is at least `unix_time_us`.
+        The first term after it is at least `unix_time_us`. With `is_diverged`, a damaged database
+        leaves nothing of the disk in use, not even its term.
         """
         peer_names = sorted(set(replica_names) - {name})
-        recovery = Recovery(disk, settings, bool(peer_names), overrides_quorum, unix_time_us)
-        boot = Boot(name, random.randbytes(NONCE_BYTES))
+        recovery = Recovery(
+            disk, settings, bool(peer_names), overrides_quorum, unix_time_us, is_diverged
+        )
+        boot = Boot(name, NONCE_PREFIX + random.randbytes(NONCE_BYTES))
         self.raft = Raft(boot, peer_names, recovery, settings, random, now_ms)
         self.selection = Selection(self.raft, read_sensors)
         self._disk = disk
@@ -115,15 +118,12 @@ class Replica(Generic[A]):
         self._applier = self._migration or self.application
         self.machine = Machine(self._applier, self._overlay, settings.max_protocol_version)
         self.versions = VersionNegotiation(self.raft, self.machine)
-        self.raft.get_peer_version = self.versions.get_peer_version
         self.provenance = Provenance(name, peer_names)
         if recovery.checkpoint is None:
             self._applier.restore(None)
         else:
             self.machine.restore_checkpoint(recovery.checkpoint)
             self.provenance.restore_checkpoint(recovery.checkpoint)
-            if (index := recovery.checkpoint.index) == restored_index:
-                self.raft.history.record_restore(index, recovery.checkpoint.term, unix_time_us)
         self.checkpoints = Checkpoints(
             self.raft, self.machine, self._overlay, disk, self.provenance
         )
@@ -271,7 +271,10 @@ class Replica(Generic[A]):
             self._reads.receive_reply(message)
         elif isinstance(message, (DigestRequest, Digest)):
             self.comparison.receive(sender, message)
-        elif isinstance(message, ChunkRequest) and not self.comparison.allows_transfer(message):
+        elif isinstance(message, ChunkRequest) and not (
+            self.raft.history.accept_message(sender, message)
+            and self.comparison.allows_transfer(message)
+        ):
             pass
         elif isinstance(message, TimeoutNow) and self.comparison.is_diverged:
             pass  # Two diverged replicas would otherwise pass the leadership back and forth.
@@ -334,8 +337,6 @@ class Replica(Generic[A]):
         raft.process_inputs()
         if self._leadership_term is not None and (not raft.leader or comparison.is_suspended):
             self._report_leadership_loss()
-        if (restore := raft.history.restore) and raft.commit_index > restore.last_index:
-            raft.history.end_restore(restore)
         if machine.applied_index < raft.commit_index:
             for _ in range(self._get_apply_count()):
                 machine.apply_entry(raft.log.get_entry(machine.applied_index + 1))

@@ -29,11 +29,6 @@ class VersionNegotiation:
             self.unsupported_versions[sender] = group_version
         return group_version <= self._max_version
 
-    def get_peer_version(self, name: str) -> int:
-        """Return the latest version that both this replica and `name` are known to support."""
-        peer_version = min(self._peer_max_versions.get(name, 0), self._max_version)
-        return max(peer_version, self._machine.protocol_version)
-
     def remove_peer(self, name: str) -> None:
         """Call when the connection to `name` closes, since its next boot can run other code."""
         self._peer_max_versions.pop(name, None)

@@ -17,6 +17,7 @@ from stickystats.consensus.errors import (
     DamagedState,
     DivergedState,
     RestartRequired,
+    describe_history_conflict,
     describe_unsupported_version,
 )
 from stickystats.consensus.interface import Application, Group, Migration, Peer
@@ -37,7 +38,6 @@ from stickystats.runtime.reinstatement import (
     can_reinstate_files,
     delete_old_copies,
 )
-from stickystats.runtime.restored_index import delete_restored_index, read_restored_index
 from stickystats.runtime.segment_files import SegmentFiles, set_aside_file
 from stickystats.runtime.sensors import Sensors
 from stickystats.runtime.storage import DiskThread, open_disk
@@ -92,6 +92,7 @@ class Host(Generic[A]):
         self._leader_loss_time_s = inf
         self._group_name = config.group
         self._data_directory = config.data_directory
+        self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
         is_coordinator = config.role == "coordinator"
         try:
             self._disk = open_disk(config, self._resources, self._report_error)
@@ -108,7 +109,7 @@ class Host(Generic[A]):
                 random=Random(os.urandom(32)),
                 now_ms=get_monotonic_ms(),
                 overrides_quorum=overrides_quorum,
-                restored_index=read_restored_index(config.data_directory),
+                is_diverged=is_present(self._divergence_path),
                 unix_time_us=time.time_ns() // 1000,
                 read_sensors=sensors.read_sensors,
                 create_migration=create_migration,
@@ -140,7 +141,6 @@ class Host(Generic[A]):
         self.is_ready: Callable[[], bool] = lambda: True
         self.comparison = self._replica.comparison
         self.comparison.prefetch_records = self._prefetch_records
-        self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
         if not self._replica.raft.log.last_index and is_present(self._divergence_path):
             set_aside_file(self._divergence_path, config.data_directory / DAMAGED_DIRECTORY_NAME)
         elif overrides_quorum:
@@ -215,7 +215,7 @@ class Host(Generic[A]):
             "is_diverged": self.comparison.is_diverged,
             "is_disputed": self.comparison.is_disputed,
             "differing_replicas": sorted(self.comparison.differing_names),
-            "history_conflict": raft.history.describe_conflict(),
+            "conflicting_replicas": raft.history.list_blocking_peers(),
             "copied_from": sorted(replica.provenance.origin_names - {raft.name}),
         }
 
@@ -224,7 +224,9 @@ class Host(Generic[A]):
 
     def list_problems(self) -> Iterator[str]:
         comparison = self.comparison
-        if self._is_isolated():
+        if conflicting_names := self._replica.raft.history.list_blocking_peers():
+            yield describe_history_conflict(conflicting_names)
+        elif self._is_isolated():
             yield "it reaches no leader of its group; start its peers, and check its links to them"
         if comparison.is_diverged:
             yield (
@@ -236,8 +238,6 @@ class Host(Generic[A]):
                 "its group's states differ and no majority agrees, so it neither answers nor "
                 "leads; start every replica, or see `cluster resync`"
             )
-        if conflict := self._replica.raft.history.describe_conflict():
-            yield conflict
         if versions := self._replica.versions.unsupported_versions.values():
             max_version = self._replica.raft.settings.max_protocol_version
             yield describe_unsupported_version(max(versions), max_version)
@@ -315,7 +315,6 @@ class Host(Generic[A]):
 
     def _record_damage(self, error: BaseException) -> None:
         if isinstance(error, DivergedState):
-            delete_restored_index(self._data_directory)  # The leader's checkpoint may have it too.
             self._disk.database.mark_damaged()
         elif isinstance(error, DamagedState):
             assert isinstance(self._disk.database, RecordDatabase)

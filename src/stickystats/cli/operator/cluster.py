@@ -182,9 +182,9 @@ def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> N
 def _list_problems(status: "NodeStatus", has_leader: bool, has_conflict: bool) -> list[str]:
     if status.state == "down" and status.pid:
         return [status.details["error"]]
+    if status.history_conflict:
+        return [status.history_conflict]
     if status.state == "recovering" and not status.is_trusted and not status.is_suspended:
-        if status.history_conflict:
-            return [status.history_conflict]
         if has_leader:
             return ["not caught up yet; replace no other disk of its group until it is a follower"]
         if has_conflict:  # An override could discard the only copy of confirmed changes.

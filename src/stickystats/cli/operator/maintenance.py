@@ -29,6 +29,10 @@ returns releases and charges to the coordinator, and `stickystats site restore` 
 site. Repeat any other change yourself, and replace each listed token. If no majority agrees, resync
 the replicas that lack these records instead."""
 
+HISTORY_RISK = """\
+{name} and {source} have different histories. This discards every change that {name} has
+committed since they forked."""
+
 ACCEPTANCE_RISK = """\
 These replicas have consistent and equal rows: {names}.
 That is no proof. If a disk returned a read error while version 0.4.0 or 0.5.0 rewrote the store,
@@ -102,12 +106,17 @@ def override_quorum(
 def resync_replica(
     directory: ClusterDirectory, node: RequiredNodeOption, is_confirmed: YesOption = False
 ) -> None:
-    """Replace a diverged replica's state with a peer's. Its old files stay in damaged/."""
+    """Replace a replica's state or history with a peer's. Its old files stay in damaged/."""
     from stickystats.cluster import resync
 
     def confirm_source(plan: resync.ResyncPlan) -> None:
-        heading = f"{node} and another replica have, and {plan.source.name} lacks:"
-        print(heading, *map(escape_controls, plan.missing_commitments), sep="\n  ")
+        holders = f"{node} and another replica have"
+        if plan.discards_history:
+            holders = f"{node} has"
+            print(HISTORY_RISK.format(name=node, source=plan.source.name))
+        if plan.missing_commitments:
+            heading = f"{holders}, and {plan.source.name} lacks:"
+            print(heading, *map(escape_controls, plan.missing_commitments), sep="\n  ")
         confirm_action(f"Copy the state of {plan.source.name}?", is_confirmed)
 
     try:

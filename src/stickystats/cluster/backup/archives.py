@@ -38,6 +38,7 @@ from stickystats.cluster.certificates.credentials import (
     read_superseded,
     replace_restored_certificates,
 )
+from stickystats.cluster.checkpoint_edit import edit_checkpoint
 from stickystats.cluster.monitoring.status import (
     Node,
     StatusClient,
@@ -59,6 +60,7 @@ from stickystats.cluster.provisioning.groups import (
 from stickystats.cluster.provisioning.staging import stage_directory
 from stickystats.cluster.tokens import read_token_hash, suspend_restored_tokens
 from stickystats.consensus.errors import DamagedState, UnsupportedFormat
+from stickystats.consensus.lineage import fork_checkpoint
 from stickystats.consensus.storage.overlay import Overlay
 from stickystats.coordinator.state.commands import Command, ConfirmOperatorToken, ConfirmSites
 from stickystats.coordinator.state.model import CoordinatorState
@@ -88,7 +90,6 @@ from stickystats.runtime.net.restore_guard import write_restore_marker
 from stickystats.runtime.net.revocations import LIST_SUFFIX
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.runtime.records.database import DATABASE_NAME, DATABASE_NAMES, RecordDatabase
-from stickystats.runtime.restored_index import write_restored_index
 from stickystats.site.server.backup_marker import write_backup_marker
 from stickystats.site.server.keys_file import load_keys
 from stickystats.site.server.methods import RecordBuild
@@ -197,6 +198,7 @@ def restore_backup(
         else:
             site_state = _read_site_state(work_directory)
         confirm(msgspec.structs.replace(description, authorities=_read_authorities(work_directory)))
+        edit_checkpoint(work_directory, fork_checkpoint)
         not_before_s = int((datetime.now(UTC) - CLOCK_SKEW).timestamp())
         _renew_replicas(work_directory, description, replaces_authority)
         for config_path, config in list_nodes(work_directory):
@@ -212,7 +214,6 @@ def restore_backup(
             copy_private_file(
                 work_directory / DATABASE_NAME, restored.data_directory / DATABASE_NAME
             )
-            write_restored_index(work_directory, restored.data_directory)
             if description.role == "coordinator":
                 commands: list[Command] = [ConfirmSites(removed_sites, b"", state.last_attempt)]
                 if client_config_path is not None:

@@ -12,6 +12,7 @@ import uvloop
 
 from stickystats.cluster.discovery import find_config_files
 from stickystats.cluster.node import LOG_NAME, get_node_pid, raise_open_file_limit
+from stickystats.consensus.errors import describe_history_conflict
 from stickystats.filesystem.presence import is_present
 from stickystats.runtime.config import (
     COORDINATOR_GROUP,
@@ -77,9 +78,14 @@ class NodeStatus(msgspec.Struct, frozen=True):
         return bool(self.details.get("is_diverged") or self.details.get("is_disputed"))
 
     @property
+    def conflicting_replicas(self) -> list[str]:
+        """The peers whose committed history differs from its own, if it has no leader."""
+        return list(self.details.get("conflicting_replicas", ()))
+
+    @property
     def history_conflict(self) -> str | None:
-        """The problem that it reports if it has committed entries which a peer's disk lacks."""
-        return self.details.get("history_conflict")
+        names = self.conflicting_replicas
+        return describe_history_conflict(names) if names else None
 
     @property
     def is_disputed_leader(self) -> bool:
@@ -227,6 +233,8 @@ def get_cluster_status(directory: Path) -> list[NodeStatus]:
 
 def describe_recovery(status: NodeStatus) -> str | None:
     """Return why a running replica is not caught up, if it is not."""
+    if status.history_conflict:
+        return f"{status.name}: {status.history_conflict}"
     if status.details.get("is_diverged"):
         return f"{status.name} has diverged from its group; see `cluster resync`"
     if status.details.get("is_disputed"):

@@ -167,6 +167,7 @@ class Selection:
             raft.is_trusted
             and raft.now_ms >= self._hold_down_end_ms
             and not (raft.follower and raft.follower.needs_state_transfer)
+            and not raft.history.list_blocking_peers()
             and self.is_ready()
         )
         reports = {

@@ -15,7 +15,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from stickystats.consensus.errors import DivergedState, UnknownAncestry
 from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Dispute, Row
 from stickystats.consensus.provenance import Provenance
@@ -203,8 +202,10 @@ class Checkpoints:
     def _send_request(self, leader_name: str, download: Download) -> None:
         raft = self._raft
         has_state = self._machine.applied_index > 0
+        # The transfer keeps the local records, so the leader must have the entries that wrote them.
+        last_commit = raft.get_last_commit()
         request = ChunkRequest(
-            download.term, download.request_id, download.next_revision, has_state
+            download.term, last_commit, download.request_id, download.next_revision, has_state
         )
         raft.outbox.append((leader_name, request))
         download.timeout_ms = min(2 * download.timeout_ms, 4 * raft.settings.election_timeout_ms)
@@ -217,13 +218,6 @@ class Checkpoints:
         if checkpoint.index <= raft.commit_index:
             assert raft.follower
             raft.follower.needs_state_transfer = False
-            return None
-        try:
-            self._machine.check_ancestry(checkpoint, raft.log.lineage)
-        except UnknownAncestry:
-            raise  # No evidence against the leader, so only the local state is replaced.
-        except DivergedState as error:
-            raft.history.resolve_conflict(error, leader_name)
             return None
         # One transaction stores the copy and its origins. Otherwise a crash could give it a vote.
         origin_names = self._provenance.merge_origins(checkpoint) | {leader_name}
