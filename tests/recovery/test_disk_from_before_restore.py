@@ -130,3 +130,34 @@ def test_disk_of_an_abandoned_override_suspends_no_token(network):
     run_command("network", "confirm-sites", directory)
     return_disk(network, late_disks, create_analyst(network, "after"))
     assert get_highest_term(network) < OVERRIDE_TERM_INCREMENT
+
+
+def test_resync_ends_the_halt_after_an_override_and_a_reboot(create_network, tmp_path):
+    network = start_ages_network(create_network, tmp_path, site_count=1, coordinator_count=1)
+    directory, early_disks = network.directory / "site-01", save_group(network, "site-01")
+    for _ in range(2):  # A disk records a commit with its next write.
+        ages.request_new_counts(network)
+    budgets = ages.get_settled_budgets(network)
+    bypassed_name = network.get_leader("site-01")
+    names = sorted(early_disks.keys() - {bypassed_name})
+    network.kill_node(bypassed_name)
+    for name in names:
+        network.reboot_node(name)
+        network.restore_disk(name, early_disks[name])
+    network.start_node(*names)
+    for name in names:
+        run_command("cluster", "override-quorum", directory, "--node", name, "--yes")
+    wait_until(lambda: "leader" in network.get_states("site-01").values())
+    network.reboot_node(names[0])
+    network.start_node(names[0], bypassed_name)
+    wait_until(lambda: all(status.conflicting_replicas for status in get_cluster_status(directory)))
+
+    arguments = ("cluster", "resync", directory, "--node", bypassed_name)
+    refusal = run_command(*arguments, check=False)
+    assert refusal.returncode == 1 and f"{bypassed_name} has, and" in refusal.stdout
+    assert not (network.get_data_directory(bypassed_name) / "damaged").exists()
+    run_command(*arguments, "--yes")
+    expected_states = ["follower", "follower", "leader"]
+    wait_until(lambda: sorted(network.get_states("site-01").values()) == expected_states)
+    run_command("site", "restore", directory, "--yes")
+    assert ages.get_settled_budgets(network) == budgets
