@@ -63,4 +63,14 @@ expected failure.
 `tests.consensus.history_simulation` forks a group three times under the usual faults, and returns disks of any branch, with
 or without their witnesses. It follows each replica's state through a tree of digests that uses none of the product's ids.
 
-RESULTS
+Of 1,900 seeds one failed, because the simulation did not repeat a proposal that a transfer of the leadership had dropped.
+
+| Removed check | Seeds of 40 that detect it |
+|---|---|
+| The sender's last commit (1) | 16 |
+| The comparison of boot ids | 12 |
+| The voter's last commit (2) | 0. It needs a lost disk with only uncommitted entries: `test_longer_log_without_the_commits_of_its_voters_wins_no_election`. |
+| The restore's id | 0, since the simulated restore edits no state: `test_old_disk_in_the_first_election_does_not_undo_the_restore`. |
+
+On processes, `cluster resync` listed one of two lost charges, because the killed leader had not stored its last commit.
+The runbook says so. A sync for the commit index alone would close that, at one more sync per idle period, and was not built.
