@@ -187,7 +187,7 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
         assert network.request_release([{"kind": "count", "epsilon": "1"}]).status == 200
         back_up_group(network, "coordinator")
         gates["site-02"].clear()
-        network.request_release([{"kind": "count", "epsilon": "7"}], wait_s=0)
+        pending = network.request_release([{"kind": "count", "epsilon": "7"}], wait_s=0).json()
         wait_until(lambda: network.get_budget(SITE)["reserved"] == "7")
         gates[SITE].clear()  # It has voted, and does not get the commit.
         gates["site-02"].set()
@@ -196,8 +196,9 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
         gates[SITE].set()
         restore_groups(network, "coordinator")
         result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-        assert result.returncode == 0, result.stdout
-        assert network.get_budget(SITE)["charged"] == "1"
+        assert result.returncode == 0 and "note:" not in result.stdout, result.stdout
+        assert network.get_budget(SITE)["charged"] == "8"
+        assert network.get_release(pending["id"]).status == 200
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
