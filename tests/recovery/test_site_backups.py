@@ -1,6 +1,7 @@
 """Restores of a site's backup on real processes, by the runbook's steps."""
 
 import json
+import re
 import shutil
 import threading
 from contextlib import ExitStack
@@ -14,6 +15,7 @@ from stickystats.runtime.net.rpc import RpcError
 from stickystats.store.manifest import MANIFEST_NAME
 from tests.faults.relay import route_through_relays
 from tests.support import ages
+from tests.support.api import check_problem
 from tests.support.network import run_command, wait_until
 from tests.support.organisations import get_operator, list_approvals
 from tests.support.recovery import save_group, start_ages_network
@@ -51,6 +53,10 @@ def restore_groups(network, *groups, keeps_stores=False):
 def run_site_command(network, name, *options, check=True):
     options = ("--yes",) if name == "restore" else ("--dataset", "people", *options)
     return run_command("site", name, network.directory / SITE, *options, check=check)
+
+
+def has_rollback_note(output):
+    return re.search(f"note: .*{SITE}.*was rolled back too", output)
 
 
 def test_saved_release_is_published_once_the_restored_site_has_its_rows(network):
@@ -160,7 +166,7 @@ def test_budget_is_not_spent_twice_after_both_sides_are_restored(network):
     ages.assert_refused(network.request_release(statistics), "budget_exceeded", [SITE])
     assert network.request_release([{"kind": "count", "epsilon": "3"}]).status == 200
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 0 and f"note: {SITE} was rolled back too" in result.stdout
+    assert result.returncode == 0 and has_rollback_note(result.stdout), result.stdout
 
     # The recovery has finished, so a new column no longer waits for the reporting site.
     network.stop_node("site-02-r1")
@@ -202,7 +208,7 @@ def test_earlier_lost_time_does_not_make_a_partial_commit_a_lost_release(network
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(
+def test_release_that_two_sites_and_the_coordinator_lost_is_charged_and_reported(
     create_network, tmp_path, is_restored
 ):
     options = {"site_count": 3, "coordinator_count": 1, "replica_count": 1}
@@ -224,8 +230,9 @@ def test_second_vote_on_a_reopened_attempt_does_not_hide_a_lost_release(
     wait_until(lambda: "site account" in run_command(*status_command).stdout)
     run_site_command(network, "account", "--spent", "epsilon=0")
     network.start_all()
-    ages.assert_refused(network.get_release(release_id), "site_policy", ["site-03"])
+    wait_until(lambda: network.get_release(release_id).status != 503)
+    assert check_problem(network.get_release(release_id), 409, "rolled_back")["is_charged"]
     if is_restored:
         restore_groups(network, "coordinator")
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
-    assert result.returncode == 0 and f"note: {SITE} was rolled back too" in result.stdout
+    assert result.returncode == 0 and has_rollback_note(result.stdout), result.stdout
