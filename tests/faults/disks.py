@@ -14,6 +14,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -36,14 +37,21 @@ STORE_REPAIR_TIMEOUT_S = 30.0
 
 
 def inspect_disks(nodes: Sequence[Node]) -> Iterator[Disk | Failure]:
-    for node in nodes:
+    for group in dict.fromkeys(node.config.group for node in nodes):
         try:
-            yield wait_until(
-                lambda item=node: _inspect_disk(item),
-                description="its group is checkpointed and its database intact",
+            yield from wait_until(
+                partial(_inspect_group, [node for node in nodes if node.config.group == group]),
+                description="its replicas are checkpointed at one index, with intact databases",
             )
         except TimeoutError as error:
-            yield Failure(f"inspection of {node.name}: {error}")
+            yield Failure(f"inspection of {group}: {error}")
+
+
+def _inspect_group(nodes: list[Node]) -> list[Disk]:
+    """A site logs the coordinator's last position up to a second later, between two inspections."""
+    disks = list(map(_inspect_disk, nodes))
+    is_comparable = None not in disks and len({disk.checkpoint_index for disk in disks}) == 1
+    return disks if is_comparable else []
 
 
 def _inspect_disk(node: Node) -> Disk | None:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from stickystats.client.errors import RosterChanged
 from tests.integration.test_cohort_designs import (
     build_request,
     request_plan,
@@ -113,7 +114,7 @@ def test_tables_after_the_drop_of_the_only_site_with_a_new_category(tmp_path):
             run_command("site", "policy", network.directory / site, *options)
         publish_extension(network, adds_periods=False)
         body = build_request(network, design, "baseline")
-        # The first site votes and stops, so the release is decided and survives the drop.
+        # The first site votes and stops, so the release is decided, and has a request.
         network.pause_node(*network.get_names("site-02"))
         pending_id = network.call_api("POST", "/v1/releases?wait=0", body).json()["id"]
 
@@ -124,11 +125,13 @@ def test_tables_after_the_drop_of_the_only_site_with_a_new_category(tmp_path):
         network.stop_node(*network.get_names("site-01"))
         network.resume_node(*network.get_names("site-02"))
         wait_for_site("site-01")
-        options = ("--dataset", "clinical", "--drop", "site-01")
+        options = ("--dataset", "clinical", "--drop", "site-01", "--yes")
         run_command("network", "roster", network.directory / "coordinator", *options)
         with network.create_client() as client:
             wait_until(lambda: len(client.get_dataset("clinical").sites) == 2)
-            release_id = client.get_release(pending_id).id
+            with pytest.raises(RosterChanged) as refusal:
+                client.get_release(pending_id)
+            release_id = client.release(**refusal.value.request).id
             estimate = client.estimate("clinical", [{"kind": "count", "rho": "1"}])
         response = request_tables(network, release_id, design, "baseline")
     assert response.status == 200, response.body

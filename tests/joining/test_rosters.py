@@ -20,6 +20,7 @@ from tests.support.network import wait_until
 from tests.support.organisations import add_site, approve_all, get_operator, list_approvals
 
 COST = "0.001"
+RELEASE_PATH = "/v1/releases?wait=60"
 
 
 @pytest.fixture
@@ -51,6 +52,9 @@ def generate_load(network):
                 if response.status == 409 and not was_refused:
                     ages.assert_refused(response, "roster_changed", ["site-02"])
                     was_refused = True
+                    if response.json().get("is_charged"):
+                        body = response.json()["request"]
+                        results.append((index, network.call_api("POST", RELEASE_PATH, body)))
                 else:
                     results.append((index, response))
 
