@@ -84,6 +84,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [joining.md](joining.md) | Invitations, approvals, erasure and audit |
 | [key-replacement.md](key-replacement.md) | New site keys as a roster change, the three steps for an authority, and the audit trail's actor |
 | [operator-rehearsal.md](operator-rehearsal.md) | Restore rehearsals, site states and growing a group |
+| [migration.md](migration.md) | Frozen rules and the `Migrate` entry, and how earlier decisions become final |
 | [protocol-versions.md](protocol-versions.md) | One protocol version, logged by consensus |
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
 | [recovery-check.md](recovery-check.md) | An independent check of epochs, repairs and drops |

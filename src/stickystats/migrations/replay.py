@@ -8,6 +8,7 @@ can precede `Migrate` is a leader's `RecordColdStart`, which must therefore keep
 A new group logs protocol version 9 before its genesis, and never imports the frozen rules.
 """
 
+import logging
 from typing import Any, Literal, Protocol
 
 import msgspec
@@ -15,6 +16,8 @@ import msgspec
 from stickystats.consensus.interface import Group
 from stickystats.migrations.entry import MIGRATE_PREFIX, Migrate, decode_migrate, encode_migrate
 from stickystats.protocol.state_format import encode_state
+
+logger = logging.getLogger(__name__)
 
 LAST_FROZEN_STATE_FORMAT = 4
 FIRST_ACTIVE_PROTOCOL_VERSION = 9
@@ -90,6 +93,7 @@ class LogMigration:
     def _migrate(self, rules: FrozenRules, entry: Migrate) -> None:
         if (state := rules.migrate(entry)) is not None:
             self.restore(encode_state(state))
+            logger.info("converted the state of an earlier version")
         if self._is_leader:
             self.set_leadership(True)
 
