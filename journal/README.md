@@ -124,6 +124,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [event-semi-joins.md](event-semi-joins.md) | Scanning only the patients who have a required criterion's codes |
 | [event-speed.md](event-speed.md) | The speed of event scans |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
+| [event-threads.md](event-threads.md) | Sharing an event scan and its delay among threads |
 | [event-timing.md](event-timing.md) | Hiding one patient's events |
 | [event-timing-review.md](event-timing-review.md) | Review of the timing protection for events (P9) |
 | [event-wiring.md](event-wiring.md) | Connecting the event language |
@@ -171,6 +172,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [scan-prefetch.md](scan-prefetch.md) | Tuning the scan of store format 4, each change alone |
 | [scan-roofline.md](scan-roofline.md) | What bounds the scan alone and on a busy host; compaction and shared passes |
 | [store-memory.md](store-memory.md) | Bounding the memory of stores |
+| [store-streaming.md](store-streaming.md) | Streaming the tables that exceed the memory limit |
 | [store-provenance.md](store-provenance.md) | A rewritten store is scanned only if its origin is recorded |
 | [store-replication.md](store-replication.md) | Copying, repairing and erasing a store on a site's replicas |
 
