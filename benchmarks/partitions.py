@@ -14,7 +14,9 @@ import heapq
 import itertools
 import os
 import random
+import secrets
 import select
+import shutil
 import socket
 import statistics
 import struct
@@ -24,17 +26,19 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
+from benchmarks.report import get_percentile
 from stickystats.cluster.monitoring.status import Node, get_cluster_status
 from stickystats.cluster.processes import signal_node, spawn_node
 from stickystats.cluster.provisioning.layout import init_cluster
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.schema.model import load_schema
+from tests.faults.machines import create_private_directory
 from tests.support import ages
 from tests.support.network import Network
 
@@ -55,6 +59,7 @@ CASES = {
     "loss": "the leader's machine loses 10% of the packets that it sends",
     "thin": "the leader's machine has a link of 5 Mbit/s",
     "cut": "the leader's machine is cut off",
+    "kill": "the replicas on the leader's machine are killed, and start again afterwards",
     "pause": "the leader's machine is paused",
     "throttle": "the leader's machine is paused for 140 ms of every 150",
     "no_send": "the leader's machine cannot send to its peers",
@@ -166,6 +171,8 @@ def inject_fault(network: Network, router: Router, case: str, host: str, duratio
         "thin": Conditions(bytes_per_s=5e6 / 8),
     }.get(case, Conditions())
     end_s = time.monotonic() + duration_s
+    killed_names = names if case == "kill" else []
+    network.kill_node(*killed_names)
     while case in ("pause", "throttle") and time.monotonic() < end_s:
         for number, delay_s in (
             (SIGSTOP, duration_s if case == "pause" else 0.14),
@@ -176,6 +183,8 @@ def inject_fault(network: Network, router: Router, case: str, host: str, duratio
             time.sleep(delay_s)
     time.sleep(max(end_s - time.monotonic(), 0))
     router.remove_faults()
+    for name in killed_names:
+        router.start_node(network.nodes[name])
 
 
 def count_terms(network: Network) -> int:
@@ -183,11 +192,23 @@ def count_terms(network: Network) -> int:
     return sum(status.details["term"] for status in statuses if status.state == "leader")
 
 
-def measure_case(network: Network, router: Router, case: str, options: argparse.Namespace) -> str:
-    """Send requests open-loop to a healthy coordinator follower; the fault starts after 1 s."""
+def measure_case(
+    network: Network,
+    router: Router,
+    case: str,
+    options: argparse.Namespace,
+    private_directories: dict[str, Path],
+) -> str:
+    """Send requests open-loop to a healthy coordinator follower; the fault starts after 1 s.
+
+    If the faulty replica is in `private_directories`, it gets its site's only export there.
+    """
     group, term_count = options.group, count_terms(network)
     target = network.get_followers(group)[1] if options.follower else network.get_leader(group)
     node = network.get_followers("coordinator")[0]
+    if target in private_directories:
+        source = shutil.copy(network.sources["site-02"], private_directories[target])
+        network.publish(group, secrets.token_hex(4), Path(source))
     start_s = time.monotonic()
 
     def time_request(index: int) -> tuple[float, bool, float]:
@@ -201,6 +222,7 @@ def measure_case(network: Network, router: Router, case: str, options: argparse.
         while (response := network.request_release([statistic], node=node)).status in (202, 503):
             time.sleep(REQUEST_INTERVAL_S)
         assert response.status == 200, response.body
+        assert is_large or {count for _, count in ages.get_counts(response).values()} == {2}
         return due_s - start_s, is_large, (time.monotonic() - due_s) * 1000
 
     with ThreadPoolExecutor(64) as executor:
@@ -211,8 +233,10 @@ def measure_case(network: Network, router: Router, case: str, options: argparse.
     time.sleep(0 if case == "none" else RECOVERY_DELAY_S)
     light = [(due_s, latency_ms) for due_s, is_large, latency_ms in samples if not is_large]
     late_ms = [latency_ms for due_s, latency_ms in light if due_s > 3]
+    p99_ms = get_percentile([latency_ms for *_, latency_ms in samples], 99)
     return (
-        f"{group} {case}: max_ms={max(latency_ms for _, latency_ms in light):.0f}, "
+        f"{group} {case}: p99_ms={p99_ms:.0f} "
+        f"max_ms={max(latency_ms for _, latency_ms in light):.0f}, "
         f"after 2 s p50_ms={statistics.median(late_ms):.0f} max_ms={max(late_ms):.0f}, "
         f"elections={count_terms(network) - term_count}, "
         f"large_ms={[round(latency_ms) for _, is_large, latency_ms in samples if is_large]}"
@@ -242,10 +266,16 @@ def start_emulated_network(
 
 
 def run_cases(options: argparse.Namespace, directory: Path) -> None:
-    with start_emulated_network(options, directory) as (network, router):
-        print("warm-up:", measure_case(network, router, "none", options), flush=True)
+    with ExitStack() as cleanup:
+        names = [f"site-01-r{number}" for number in (1, 2, 3) if options.single_export]
+        private_directories = {
+            name: cleanup.enter_context(create_private_directory(directory / name, name))
+            for name in names
+        }
+        network, router = cleanup.enter_context(start_emulated_network(options, directory))
+        print("warm-up:", measure_case(network, router, "none", options, {}), flush=True)
         for case in options.cases * options.runs:
-            print(measure_case(network, router, case, options), flush=True)
+            print(measure_case(network, router, case, options, private_directories), flush=True)
 
 
 def main() -> None:
@@ -259,11 +289,14 @@ def main() -> None:
     )
     add("--group", choices=["site-01", "coordinator"], default="site-01", help="has the fault")
     add("--follower", action="store_true", help="apply the fault to a follower's machine")
+    add("--single-export", action="store_true", help="only that machine has site-01's export")
     add("--large-interval", type=int, default=40, help="one request in this many has 20,000 cells")
     add("--seconds", type=float, default=5, help="duration of each partition")
     add("--runs", type=int, default=3)
     add("--directory", type=Path, help="keep the cluster and its logs in this directory")
     options = parser.parse_args()
+    if options.single_export and (options.group != "site-01" or options.sites < 2):
+        parser.error("--single-export requires --group site-01 and at least 2 --sites")
     with tempfile.TemporaryDirectory() as name:
         directory = options.directory or Path(name)
         directory.mkdir(parents=True, exist_ok=True)

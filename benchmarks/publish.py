@@ -3,7 +3,7 @@
     python -m benchmarks publish CLUSTER --host HOST --rows 2000000:20000000
 
 Run it on every host at once, and then benchmarks.network with --client-config. Each replica's host
-keeps the site's source in CLUSTER/sources, since releases wait for a host that has the only copy.
+keeps the site's source in CLUSTER/sources; with --single-export, only the host that publishes it.
 """
 
 import argparse
@@ -35,6 +35,7 @@ def main() -> None:
     add("directory", type=Path, help="a copy of the cluster directory")
     add("--host", required=True, help="this machine's name in `cluster init --hosts`")
     add("--rows", default=NETWORK_DEFAULTS["rows"], help="MINIMUM:MAXIMUM, equal on every host")
+    add("--single-export", action="store_true", help="keep each source on one host, not on all")
     add("--jobs", type=int, default=CORE_COUNT, help="concurrent publishes")
     add("--executable", default=str(Path(sys.executable).with_name("stickystats")), help="command")
     options = parser.parse_args()
@@ -48,7 +49,11 @@ def main() -> None:
     assignments = assign_sites(site_hosts, {name: it.row_count for name, it in sources.items()})
     directory = options.directory.resolve() / "sources"
     with create_pool(options.jobs) as pool:
-        local_sources = [sources[name] for name in assignments if options.host in site_hosts[name]]
+        local_sources = [
+            sources[name]
+            for name, host in assignments.items()
+            if options.host in ([host] if options.single_export else site_hosts[name])
+        ]
         list(pool.map(Source.ensure_file, local_sources, repeat(directory)))
         futures = {
             name: pool.submit(publish_site, deployment, name, sources[name], directory, True)
