@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} lacks a store, so its site has fewer copies of the rows."
 
+      - alert: StickystatsSourceSkipped
+        expr: max by (group, dataset) (stickystats_skipped_source_hosts) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} serves {{ $labels.dataset }} without checking an export."
+
       - alert: StickystatsReplicaSlow
         expr: min by (group, scored_replica) (stickystats_replica_score_seconds) > 0.04
         for: 10m

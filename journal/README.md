@@ -166,6 +166,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | Entry | Subject |
 |---|---|
 | [drift-confirmation.md](drift-confirmation.md) | Why a site's leader asks the source's machine before each vote, and how long it waits |
+| [dead-source-machine.md](dead-source-machine.md) | Skipping an export whose machine is down: the timeouts, and what waiting for slow machines costs |
 | [scan.md](scan.md) | The bitmap store, its kernel and its roofline |
 | [scan-batches.md](scan-batches.md) | Scans of batches: the prefetch window, splitting under load, and why the delay for codes stays |
 | [scan-layouts.md](scan-layouts.md) | The sort index, and the layouts that did not halve the scan |

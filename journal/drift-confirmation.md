@@ -27,6 +27,8 @@ host is still asked after its export is deleted, and which files changed, so eac
 
 ## How long to wait
 
+Version 0.9.0 [replaced this](dead-source-machine.md) with two timeouts of silence.
+
 The leader keeps a sum of each host's lateness beyond 40 ms, which decays at 0.2 ms per ms. At 240 ms
 it stops waiting for that host, and keeps asking. A fixed timeout was rejected on paper: a host that
 answers just inside it sets the latency for ever.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from stickystats.steward.operations import get_dataset_status
 from tests.compatibility import stored_cluster
 from tests.compatibility.stored_cluster import read_ledgers, request_document, request_events
 from tests.support.network import run_command
@@ -29,6 +30,11 @@ def test_stored_cluster_gives_the_same_answers(version, tmp_path):
             documents = [request_events(network, item) for item in event_requests]
             assert documents == [expected["documents"][index] for index in (1, -2, -1)]
         assert read_ledgers(network) == expected["ledgers"]
+
+        for site in network.sites:
+            assert get_dataset_status(
+                network.directory / site, network.dataset
+            ).policy.requires_source
 
         # The exports are on the file system of the machine that made the archive.
         for site in network.sites if version >= "0.6.0" else ():

@@ -343,17 +343,6 @@ def test_follower_that_alone_misses_the_keepalives_moves_nothing(replica_count):
     assert_not_replaced(cluster)
 
 
-@pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("follower_index", range(2))
-def test_requested_probes_find_a_silent_follower_within_160_ms(follower_index, seed):
-    cluster, leader = start_loaded_group(seed=seed)
-    cluster.crash(name := get_followers(cluster, leader)[follower_index], False)
-    for _ in range(4):
-        cluster.call(leader, lambda replica: replica.request_probes())
-        cluster.run_for(40)
-    assert cluster.nodes[leader].raft.slow_names == {name}
-
-
 def test_machines_without_idle_cores_send_no_keepalives_and_still_fail_over():
     cluster, leader = start_loaded_group()
     for node in cluster.nodes.values():

@@ -14,6 +14,7 @@ from stickystats.query.identity import get_draw_id, get_statistic_id
 from stickystats.query.statistics.codec import encode_statistic
 from stickystats.query.statistics.model import Statistic
 from stickystats.query.statistics.pooled import PooledMechanism
+from stickystats.site.state.policy import DRIFT_REFUSAL
 from tests.faults.analysts import DEFAULT_QUOTA_ANALYST
 from tests.faults.checker import (
     CHECKS,
@@ -301,30 +302,33 @@ def ignore_drift(record):
     record.events.append(Action("drift", SITE, "", 0.0, LATER_S))
 
 
-def publish_during_reader_fault(record, kind="kill", node=f"{SITE}-r1"):
+def publish_during_reader_fault(record, kind="kill", node=f"{SITE}-r1", fault_duration_s=0.9):
     """Publish the probe during a drift that only the first replica sees, and during a fault."""
     record.events = [
         x
         for x in record.events
         if not (isinstance(x, Action) and x.kind in ("drift", "store_loss"))
+        and not (isinstance(x, Fault) and f"{SITE}-r1" in x.nodes)
     ]
     start_s = get_probe(record).start_s - 0.003
+    fault_start_s = get_probe(record).end_s - fault_duration_s
     record.events.append(Action("drift", SITE, f"{SITE}-r1", start_s, LATER_S))
-    record.events.append(Fault(kind, [node], start_s, LATER_S, has_own_hosts=True))
+    record.events.append(Fault(kind, [node], fault_start_s, LATER_S, has_own_hosts=True))
 
 
 def ignore_drift_while_another_replica_fails(record):
-    publish_during_reader_fault(record, node=f"{SITE}-r2")
+    publish_during_reader_fault(record, node=f"{SITE}-r2", fault_duration_s=5)
 
 
 def ignore_drift_while_the_reader_repairs_a_store(record):
-    publish_during_reader_fault(record, kind="damage_stores")
+    publish_during_reader_fault(record, kind="damage_stores", fault_duration_s=5)
 
 
 def forget_reported_drift(record):
-    publish_during_reader_fault(record)
+    publish_during_reader_fault(record, fault_duration_s=5)
     request = Request(10**6, [{"kind": "count", "rho": "0.123"}])
-    time_s, fields = get_probe(record).start_s - 0.002, {"code": "data_drift", "sites": [SITE]}
+    time_s = get_probe(record).start_s - 0.002
+    fields = {"code": "data_drift", "sites": [SITE], "detail": DRIFT_REFUSAL.detail}
     refusal = Call("POST", "admin", "", time_s, time_s, 409, request.number, fields=fields)
     record.events += [request, refusal]
 

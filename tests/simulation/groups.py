@@ -16,6 +16,7 @@ from stickystats.site.commit.participant import Participant
 from stickystats.site.server.workers import compute_noisy_values
 from stickystats.site.state import commands as site_commands
 from tests.simulation.attempt_calls import Committed, Prepare, Vote, split_answer, split_call
+from tests.simulation.exports import Exports
 from tests.simulation.fixtures import Table, get_site_keys
 from tests.simulation.forgeries import forge_payers, forge_status
 from tests.simulation.hosts import Group
@@ -40,7 +41,8 @@ def assemble_unless_overflowed(job):
 class SiteGroup(Group):
     def __init__(self, world, name, replica_count, genesis):
         super().__init__(world, name, replica_count)
-        self._genesis = genesis
+        self.exports = Exports(self)
+        self._genesis = genesis + self.exports.list_policy_commands(genesis)
         self._keys = get_site_keys(name)
         self.changed_sources = set()
         self.services = {}  # By node: those of its latest boot.

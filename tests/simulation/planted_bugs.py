@@ -95,8 +95,8 @@ def skip_drift_check(self, watch, number):
 
 
 def check_only_own_host(self, watch, number):
-    probes = [probe for probe in watch.probes if probe.host == self._local_host]
-    return None if any(probe.answered_number < number for probe in probes) else False
+    probes = [probe for probe in watch.probes.values() if probe.host == self._local_host]
+    return None if any(probe.ended_number < number for probe in probes) else False
 
 
 def ignore_shares(batch_id, site_name, combined_share, create_cipher=seal._create_cipher):

@@ -84,6 +84,7 @@ class Profile:
     repair_interval_ms: float = 0  # If set, each steward requests repairs at random times.
     key_rate: float = 0.25  # The share of requests with an idempotency key.
     key_count: int = 20  # Per analyst.
+    has_separate_exports: bool = False  # One to three replicas per site have a copy of their own.
     max_dropped_sites: int = 0  # The standing approval of each member of the first roster.
 
 
@@ -249,6 +250,19 @@ PRESETS = {
         "hides_sources": True,
         "fault_names": ("transfer_leadership",),
         "delay_ms": 1,
+    },
+    "source_outages": _PROTOCOL
+    | {
+        "site_replica_counts": (3, 3),
+        "has_separate_exports": True,
+        "steward_action_names": ("edit_export",),
+        "steward_interval_ms": 1000,
+        "fault_names": ("crash_process", "pause_process", "partition_group", "slow_machine"),
+        "fault_interval_ms": 400,
+        "duration_ms": 8000,
+        "request_count": 60,
+        "query_count": 36,
+        "burst_size": 1,
     },
     "stores": _CONSENSUS
     | {"fault_names": ("damage_disk", "crash_process"), "fault_interval_ms": 100},

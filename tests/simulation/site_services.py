@@ -3,9 +3,8 @@
 from math import inf
 
 from stickystats.protocol.messages import encode
-from stickystats.protocol.source_file import SourceState
-from stickystats.protocol.source_report import SourceReport
 from stickystats.site.commit.sources.drift import DriftConfirmation
+from stickystats.site.commit.sources.probes import POLL_INTERVAL_MS
 from stickystats.site.commit.sources.store_copies import (
     UNREACHABLE_PEER_TIMEOUT_MS,
     StoreCopies,
@@ -13,7 +12,8 @@ from stickystats.site.commit.sources.store_copies import (
 )
 from stickystats.site.server.sources.source_routes import CHECK_TIMEOUT_S
 from stickystats.site.server.storage.store_sync import SYNC_INTERVAL_S
-from tests.simulation.fixtures import DATASET
+from stickystats.site.state.commands import RecordSourceSkip
+from tests.simulation.exports import VoteChecker
 from tests.simulation.scheduler import require
 
 STORE_FAULT_RATE = 0.3
@@ -33,10 +33,12 @@ class SiteServices:
         hosts = {name: name for name in self._nodes}
         self.get_time_ms = node.get_wall_clock_ms
         self.transfer_leadership = handle.transfer_leadership
-        self.is_replica_slow, self.request_probes = handle.is_replica_slow, handle.request_probes
+        self._checker = VoteChecker(node, self)
         self.damaged_keys = set()  # During this boot, so that it may not have noticed.
         self.copies = StoreCopies(self, peers, self, node.get_monotonic_ms)
-        self._confirmation = DriftConfirmation(self, node.name, hosts, self._start_check)
+        self._confirmation = DriftConfirmation(
+            self, node.name, hosts, self.copies, self._start_check
+        )
         self._world.scheduler.schedule(0, self._start_services)
 
     @property
@@ -52,15 +54,19 @@ class SiteServices:
         return self._handle.term if self.is_leader else None
 
     def propose(self, entry):
+        if isinstance(entry, RecordSourceSkip):
+            self._checker.record_skip(entry)
         self._handle.propose(encode(entry))
 
     def begin_job(self, job):
+        self._checker.begin_job(job)
         self._confirmation.begin_job(job)
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._node.call_later(0, self._run_step)
 
     def finish_job(self, job, values):
+        self._checker.check_vote(job, values)
         self._handle.application.finish_job(job, values)
 
     def start_verification(self, key, is_full_read, callback):
@@ -122,9 +128,6 @@ class SiteServices:
         self._confirmation.tick(now_ms)
         handle_input()
         self._confirmation.flush()
-        if DATASET in self.machine.state.datasets:
-            suspended_hosts = self._confirmation.list_suspended_hosts(DATASET)
-            self._world.counters["source host suspended"] += bool(suspended_hosts)
         if (deadline_ms := self._confirmation.get_deadline_ms()) < self._timer_ms:
             self._timer_ms = deadline_ms
             self._node.call_later(deadline_ms - now_ms + 1, self._fire_timer, deadline_ms)
@@ -135,23 +138,24 @@ class SiteServices:
             self._run_step()
 
     def _start_check(self, check, callback):
-        host, sources = check.host, check.sources
+        host, record_result = check.host, self._checker.record_call(check)
 
-        def read_states(node):
-            """Unless the profile hides the sources, every node reads one shared copy."""
-            if self._world.profile.hides_sources and node is not self._group.nodes[0]:
-                return SourceReport(host, bytes([SourceState.ABSENT] * len(sources)))
-            changed_paths = self._group.changed_sources if check.dataset == DATASET else ()
-            states = bytes(SourceState(source.path in changed_paths) for source in sources)
-            return SourceReport(host, states, b"shared")
+        def read_report(_):
+            return self._group.exports.read_report(host, check)
 
         def deliver(result):
+            record_result(result)
             self._run_step(lambda: callback(result))
 
+        def finish_call(result):
+            if result in ("running", "stalled"):
+                return self._node.call_later(POLL_INTERVAL_MS, deliver, result)
+            deliver(result)
+
         if host == self._node.name:
-            self._call_after(1, lambda: self._call_after(1, deliver, read_states(self._node)))
+            self._call_after(1, lambda: self._call_after(1, finish_call, read_report(self._node)))
         else:
-            self._call_peer(host, read_states, deliver, "unreachable")
+            self._call_peer(host, read_report, finish_call, "unreachable")
 
     def scan_store(self, job):
         key = StoreKey(job.entry.dataset, job.entry.snapshot, job.fingerprint)

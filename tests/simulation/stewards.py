@@ -148,6 +148,9 @@ class Steward:
         model.is_drifted.changes.append(Change(is_drifted, now_ms, now_ms))
         yield 0
 
+    def edit_export(self):
+        return self._group.exports.edit_export()
+
     def change_budget(self):
         margin = self._random.choice([-1, 0, 0, 1, 2, 5]) * self._world.count_cost
         yield from self.set_budget(max(self._model.get_cost(self._model.sent_draws) + margin, 0))
@@ -210,7 +213,10 @@ class Steward:
                 continue
             if dataset is None or not dataset.snapshots:
                 total = self._model.total.changes[0].value
-                return create_join_commands(name, roster, offer.unit, total, self._world.schemas)
+                create, publish = create_join_commands(
+                    name, roster, offer.unit, total, self._world.schemas
+                )
+                return create, *self._group.exports.list_policy_commands([create]), publish
             if get_roster_id(roster) not in dataset.roster_versions:
                 if has_standing_approval(leader.application.machine, roster):
                     return None

@@ -83,7 +83,7 @@ EXPECTED_COVERAGE = {
     "request shared an attempt",
     "request waiting",
     "settlement requested",
-    "source host suspended",
+    "source replaced by export",
     "state transfer",
     "store erased",
     "store fetched",

@@ -140,6 +140,9 @@ def test_source_that_only_a_follower_reads_refuses_the_next_release(
         write_rows(source, 10)
     assert request_new_counts(network)["site-01"] == ("s1", 10)
 
+    run_command(
+        "site", "policy", network.directory / "site-01", "--dataset", "people", "--require-source"
+    )
     for stop_node, start_node in (
         (network.pause_node, network.resume_node),
         (network.kill_node, network.start_node),

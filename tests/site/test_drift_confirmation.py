@@ -5,29 +5,34 @@ from unittest.mock import Mock
 
 import pytest
 
+from stickystats.protocol.messages import Policy
 from stickystats.protocol.source_file import SourceFile, SourceState
 from stickystats.protocol.source_report import SourceReport
 from stickystats.site.commit.sources.drift import DriftConfirmation
-from stickystats.site.state.drift import record_source_check
-from stickystats.site.state.model import Dataset, SiteState
+from stickystats.site.state.commands import RecordSourceSkip, UnwatchSources
+from stickystats.site.state.drift import record_source_check, record_source_skip, unwatch_sources
+from stickystats.site.state.model import INITIAL_POLICY, Dataset, SiteState
 
 HOSTS = {"r1": "local", "r2": "holder", "r3": "other"}
+SOURCE_REQUIRED = Policy(requires_source=True)
 UNCHANGED, CHANGED, UNREADABLE, NO_NEW_FILE, ABSENT, _ = (bytes([state]) for state in SourceState)
 
 
 class Leader:
     """Its proposals apply at once. The hosts in `copy_ids` read the two sources."""
 
-    leader_term, slow_name, probe_count = 1, None, 0
+    leader_term, is_store_intact = 1, True
     get_time_ms = int
 
-    def __init__(self, **copy_ids):
-        self.dataset = Dataset(b"", (), "rho", 1, sources=(SourceFile("a", 1, b""),) * 2)
+    def __init__(self, policy=SOURCE_REQUIRED, **copy_ids):
+        sources = (SourceFile("a", 1, b""),) * 2
+        self.dataset = Dataset(b"", (), "rho", 1, policy=policy, sources=sources)
+        self.audit_events = []
         self.machine = SimpleNamespace(state=SiteState(datasets={"people": self.dataset}))
         self.checks, self.votes, self.now_ms, self.copy_ids = {}, [], 0, copy_ids
         self.prompt_results = {}  # By host: how it answers each check at once.
         self.hosts = dict(HOSTS)
-        self.confirmation = DriftConfirmation(self, "r1", self.hosts, self._start_check)
+        self.confirmation = DriftConfirmation(self, "r1", self.hosts, self, self._start_check)
         self.advance_time(0)
         for host in HOSTS.values():
             self.answer_check(host, 2 * (UNCHANGED if host in copy_ids else ABSENT))
@@ -48,14 +53,15 @@ class Leader:
             if host in self.checks:
                 self.answer_check(host, result)
 
-    def is_replica_slow(self, name):
-        return name == self.slow_name
-
-    def request_probes(self):
-        self.probe_count += 1
+    def is_current_store_intact(self, dataset_name):
+        return self.is_store_intact
 
     def propose(self, entry):
-        record_source_check(self.machine.state, Mock(), entry)
+        record = record_source_skip if isinstance(entry, RecordSourceSkip) else record_source_check
+        record(self.machine.state, self.audit_events, entry)
+
+    def list_audit_kinds(self):
+        return [event.kind for event in self.audit_events]
 
     def finish_job(self, job, values):
         self.votes.append("no" if self.dataset.drifted_hosts or values == "drifted" else "yes")
@@ -95,6 +101,13 @@ def leader():
 
 
 @pytest.fixture
+def default_leader():
+    leader = Leader(INITIAL_POLICY, holder=b"a")
+    leader.prompt_results = dict.fromkeys(["local", "other"], 2 * ABSENT)
+    return leader
+
+
+@pytest.fixture
 def leader_with_copy():
     leader = Leader(holder=b"a", local=b"b")
     leader.prompt_results["local"] = 2 * UNCHANGED
@@ -117,84 +130,139 @@ def test_check_that_began_before_a_prepare_does_not_confirm_it(leader):
     assert leader.votes == ["yes", "no"]
 
 
-@pytest.mark.parametrize(("progress", "expected_votes"), [("hashing", []), ("rehashing", ["yes"])])
-def test_slow_hash_is_awaited_only_for_a_written_file(leader_with_copy, progress, expected_votes):
-    leader = leader_with_copy
+@pytest.mark.parametrize("copy_ids", [{}, {"local": b"a"}, {"local": b"b"}])
+@pytest.mark.parametrize("answer", ["running", "stalled", "failed", UNCHANGED + UNREADABLE])
+def test_host_that_answers_is_awaited_however_long_it_takes(copy_ids, answer):
+    leader = Leader(INITIAL_POLICY, holder=b"a", **copy_ids)
+    leader.prompt_results["local"] = 2 * (UNCHANGED if copy_ids else ABSENT)
     leader.run_jobs()
-    for _ in range(50):
-        leader.answer_check("holder", progress)
-        leader.advance_time(10)
-    assert leader.votes == expected_votes
-    assert ("too slowly" in leader.get_problems()) == bool(expected_votes)
-
-
-def test_silent_host_delays_one_batch_and_is_awaited_again_once_it_is_prompt(leader_with_copy):
-    leader = leader_with_copy
-    leader.run_jobs()
-    leader.advance_time(300)
+    for _ in range(500):
+        leader.advance_time(20)
+        if "holder" in leader.checks:
+            leader.answer_check("holder", answer)
     assert leader.votes == []
-    leader.advance_time(100)
+    assert ("wait until host holder has checked" in leader.get_problems()) == (answer != "running")
+    assert leader.confirmation.is_source_unavailable("people") == (answer != "running")
+    while not leader.votes:
+        leader.advance_time(20)
+        if "holder" in leader.checks:
+            leader.answer_check("holder", 2 * CHANGED)
+    assert (leader.votes, leader.list_audit_kinds()) == (["no"], ["drift_detected"])
+
+
+def test_silent_host_delays_one_batch_by_150_ms_if_another_export_is_intact(leader_with_copy):
+    leader = leader_with_copy
     leader.run_jobs()
-    assert leader.votes == ["yes", "yes"]
-    assert leader.confirmation.list_suspended_hosts("people") == ["holder"]
-    for _ in range(5):
+    leader.advance_time(149)
+    assert leader.votes == []
+    leader.advance_time(1)
+    leader.run_jobs()
+    assert (leader.votes, leader.dataset.skipped_hosts) == (["yes", "yes"], ("holder",))
+    for _ in range(2):  # The checks for those two batches.
         leader.answer_check("holder", 2 * UNCHANGED)
-        leader.advance_time(40)
     assert leader.get_vote(2 * CHANGED) == "no"
 
 
-@pytest.mark.parametrize("round_trip_ms", [75, 100, 300])
-def test_slow_host_sets_no_latency_after_two_seconds_and_still_reports(
-    leader_with_copy, round_trip_ms
+def test_skip_of_a_host_whose_copy_another_has_checked_is_not_logged():
+    leader = Leader(holder=b"a", local=b"a")
+    leader.prompt_results = {"local": 2 * UNCHANGED, "holder": "unreachable"}
+    leader.run_jobs()
+    assert (leader.votes, leader.audit_events) == (["yes"], [])
+
+
+@pytest.mark.parametrize("failures", [{}, {"holder": "unreachable"}], ids=["paused", "killed"])
+def test_only_holder_delays_one_batch_by_a_second_and_is_checked_at_its_return(
+    default_leader, failures
 ):
-    leader = leader_with_copy
-    while leader.now_ms < 5000:
-        leader.votes.clear()
+    leader, results = default_leader, default_leader.prompt_results
+    leader.prompt_results = results | failures
+    leader.run_jobs()
+    leader.advance_time(999)
+    assert (leader.votes, leader.get_problems()) == ([], "")
+    leader.advance_time(1)
+    assert (leader.votes, leader.list_audit_kinds()) == (["yes"], ["source_skip_started"])
+    for _ in range(3):
+        leader.advance_time(2000)
+        if not failures:
+            leader.answer_check("holder", "unreachable")  # The call's timeout.
         leader.run_jobs()
-        assert leader.votes == ["yes"] or leader.now_ms < 2000
-        leader.advance_time(round_trip_ms)
-        leader.answer_check("holder", 2 * UNCHANGED)
-    leader.advance_time(round_trip_ms)
-    leader.answer_check("holder", 2 * CHANGED)
-    assert leader.dataset.drifted_hosts == ["holder"]
+    assert (leader.votes, leader.dataset.skipped_hosts) == (["yes"] * 4, ("holder",))
+    assert not leader.confirmation.is_source_unavailable("people")
+
+    leader.prompt_results = results
+    if not failures:
+        leader.answer_check("holder", "running")
+    leader.run_jobs()
+    leader.advance_time(100)
+    leader.prompt_results = results | {"holder": 2 * CHANGED}
+    leader.advance_time(3000)
+    assert (leader.votes[4:], leader.dataset.skipped_hosts) == (["no"], ())
+    assert leader.list_audit_kinds()[1:] == ["drift_detected", "source_skip_ended"]
 
 
-def test_host_that_the_group_finds_slow_is_suspended_from_its_first_late_check(leader_with_copy):
+def test_host_that_is_silent_intermittently_is_logged_once(leader_with_copy):
     leader = leader_with_copy
-    leader.slow_name = "r2"
-    assert leader.get_vote(2 * CHANGED) == "no"
-    assert leader.get_vote(2 * UNCHANGED) == "yes"
-    leader.run_jobs()
-    leader.advance_time(41)
-    assert leader.votes == ["yes"]
-    for _ in range(4):  # The group's verdict can outlast the fault, but the suspension must not.
+    for _ in range(50):
+        leader.run_jobs()
+        leader.advance_time(200)
         leader.answer_check("holder", 2 * UNCHANGED)
-        leader.advance_time(40)
-    assert leader.get_vote(2 * CHANGED) == "no"
+    assert (leader.votes, leader.list_audit_kinds()) == (["yes"] * 50, ["source_skip_started"])
 
 
-def test_only_a_late_check_requests_probes(leader):
+def test_new_leader_continues_the_skip_without_another_event(default_leader):
+    leader = default_leader
+    leader.prompt_results["holder"] = "unreachable"
+    for _ in range(2):
+        leader.run_jobs()
+        leader.advance_time(5000)
+        leader.start_term()
+    assert (leader.votes, leader.list_audit_kinds()) == (["yes"] * 2, ["source_skip_started"])
+
+
+@pytest.mark.parametrize("change", ["policy", "store"])
+def test_skip_needs_the_default_policy_and_an_intact_store(default_leader, change):
+    leader = default_leader
+    leader.prompt_results["holder"] = "unreachable"
     leader.run_jobs()
-    leader.advance_time(39)
-    assert leader.probe_count == 0
-    leader.advance_time(2)
-    assert leader.probe_count > 0
+    leader.advance_time(1000)
+    if change == "policy":
+        leader.dataset.policy = SOURCE_REQUIRED
+    leader.is_store_intact = change != "store"
+    leader.run_jobs()
+    leader.advance_time(5000)
+    assert (leader.votes, leader.dataset.skipped_hosts) == (["yes"], ())
+    assert "releases wait until host holder has checked" in leader.get_problems()
+    leader.dataset.policy, leader.is_store_intact = INITIAL_POLICY, True
+    leader.advance_time(200)
+    assert leader.votes == ["yes", "yes"]
 
 
-def test_pause_of_the_leader_itself_suspends_no_host(leader_with_copy):
+@pytest.mark.parametrize("failures", [{}, {"holder": "unreachable"}], ids=["paused", "killed"])
+def test_drift_outlasts_the_host_that_saw_it_and_the_leader(default_leader, failures):
+    leader = default_leader
+    assert leader.get_vote(2 * CHANGED) == "no"
+    leader.start_term()
+    leader.prompt_results |= failures
+    for _ in range(2):
+        leader.run_jobs()
+        leader.advance_time(1000)
+    assert (leader.votes, leader.dataset.skipped_hosts) == (["no", "no"], ())
+
+
+@pytest.mark.parametrize(("host", "expected"), [(None, ()), ("holder", ()), ("other", ("holder",))])
+def test_unwatch_ends_the_skip_of_its_host(default_leader, host, expected):
+    leader = default_leader
+    leader.run_jobs()
+    leader.advance_time(1000)
+    unwatch_sources(leader.dataset, UnwatchSources("people", leader.dataset.current_snapshot, host))
+    assert leader.dataset.skipped_hosts == expected
+
+
+def test_pause_of_the_leader_itself_skips_no_host(leader_with_copy):
     leader = leader_with_copy
     leader.run_jobs()
     leader.confirmation.tick(5000)
-    leader.answer_check("holder", 2 * CHANGED)
-    assert leader.votes == ["no"]
-
-
-def test_host_that_is_hashing_is_awaited_however_long_it_takes(leader_with_copy):
-    leader = leader_with_copy
-    leader.run_jobs()
-    for _ in range(1000):
-        leader.advance_time(10)
-        leader.answer_check("holder", "hashing")
+    leader.flush_checks()
     leader.answer_check("holder", 2 * CHANGED)
     assert leader.votes == ["no"]
 
@@ -235,12 +303,11 @@ def test_host_is_awaited_before_the_entry_that_names_it_is_applied(leader):
 
 
 @pytest.mark.parametrize("host", ["local", "holder"])
-@pytest.mark.parametrize("failure", ["unreachable", "pending", UNCHANGED + UNREADABLE])
+@pytest.mark.parametrize("failure", ["unreachable", "stalled", UNCHANGED + UNREADABLE])
 @pytest.mark.parametrize(("result", "expected"), [(UNCHANGED, "yes"), (CHANGED, "no")])
-def test_vote_waits_for_the_only_holder(host, failure, result, expected):
+def test_vote_waits_for_the_only_holder_if_the_policy_requires_it(host, failure, result, expected):
     leader = Leader(**{host: b"a"})
     leader.start_term()
-    leader.slow_name = "r2"
     leader.prompt_results = {other: 2 * ABSENT for other in HOSTS.values() if other != host}
     leader.run_jobs()
     for _ in range(5):
@@ -252,13 +319,14 @@ def test_vote_waits_for_the_only_holder(host, failure, result, expected):
     assert leader.votes == [expected]
 
 
-def test_hung_check_on_the_leader_is_skipped_once_another_holder_has_checked():
-    leader = Leader(holder=b"a", local=b"b")
+def test_leader_never_skips_its_own_host():
+    leader = Leader(INITIAL_POLICY, holder=b"a", local=b"b")
+    leader.prompt_results["holder"] = 2 * UNCHANGED
     leader.run_jobs()
     leader.advance_time(5000)
     assert leader.votes == []
-    leader.answer_check("holder", 2 * UNCHANGED)
-    assert leader.votes == ["yes"]
+    leader.answer_check("local", 2 * CHANGED)
+    assert leader.votes == ["no"]
 
 
 @pytest.mark.parametrize("result", [2 * ABSENT, UNCHANGED + ABSENT])
@@ -308,7 +376,8 @@ def test_old_snapshot_that_no_host_reads_is_served_once_every_host_has_reported(
     leader.answer_check("holder", 2 * ABSENT)
     assert leader.votes == ["yes"] and "no replica can read" in leader.get_problems()
     leader.start_term()
-    assert leader.get_vote("unreachable") == "yes"
+    leader.run_jobs()
+    assert leader.votes == ["yes", "yes"]
 
 
 @pytest.mark.parametrize(("result", "expected"), [(ABSENT, "yes"), (CHANGED, "no")])
@@ -387,3 +456,6 @@ def test_votes_wait_for_a_holder_whose_only_replica_has_moved(leader):
     leader.advance_time(2000)
     assert (leader.checks, leader.votes) == ({}, [])
     assert "host holder has checked the source files of people: it has no" in leader.get_problems()
+    leader.dataset.policy = INITIAL_POLICY
+    leader.advance_time(5000)
+    assert (leader.votes, leader.dataset.skipped_hosts) == (["yes"], ("holder",))

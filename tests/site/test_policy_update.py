@@ -49,6 +49,7 @@ def test_concurrent_changes_all_apply_and_each_limit_is_enforced(network):
         "forbidden_columns": ["age"],
         "blocked_analysts": [],
         "requires_purpose": False,
+        "requires_source": False,
         "pooled_max_colluding": None,
         "pooled_roster_id": None,
         "max_dropped_sites": 0,

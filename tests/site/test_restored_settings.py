@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stickystats.protocol.messages import Policy
 from stickystats.site.state.commands import SetBudget, UpdatePolicy
+from stickystats.site.state.model import INITIAL_POLICY
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET
 from tests.support.rollbacks import RestorableCoordinator
@@ -17,6 +18,7 @@ STRICT_SETTINGS = {
     "forbidden_columns": ("age", "smoker"),
     "blocked_analysts": ("eve",),
     "requires_purpose": True,
+    "requires_source": True,
 }
 LOOSE_SETTINGS = {
     "is_paused": False,
@@ -26,6 +28,7 @@ LOOSE_SETTINGS = {
     "allowed_columns": ("SMOKER",),
     "unblocked_analysts": ("eve",),
     "requires_purpose": False,
+    "requires_source": False,
     "pooled_max_colluding": 1,
 }
 
@@ -89,7 +92,8 @@ def test_pooled_setting_that_was_repeated_after_a_drop_stays(coordinator, site, 
     roll_back_site(site, backup)
     update_policy(coordinator, site, pooled_max_colluding=None if is_repeat_lost else 1)
     restore_site(coordinator, site)
-    expected = Policy(pooled_max_colluding=1, pooled_roster_id=coordinator.dataset.roster_id)
+    roster_id = coordinator.dataset.roster_id
+    expected = replace(INITIAL_POLICY, pooled_max_colluding=1, pooled_roster_id=roster_id)
     assert site.dataset.policy == expected
 
 
@@ -148,7 +152,22 @@ def test_changes_by_an_earlier_version_give_the_stricter_value(coordinator, site
     update_policy(coordinator, site, statistic_cap="2", is_paused=True)
     roll_back_site(site, backup)
     restore_site(coordinator, site)
-    assert site.dataset.policy == Policy(is_paused=True, statistic_cap="1")
+    assert site.dataset.policy == replace(INITIAL_POLICY, is_paused=True, statistic_cap="1")
+
+
+@pytest.mark.parametrize("change", [None, False])
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_source_stays_required_for_a_dataset_from_before_0_9_0(
+    coordinator, site, has_backup, change
+):
+    """Without a backup, the site creates the dataset again, with the initial policy."""
+    initial_backup = save_site(site)
+    site.dataset.policy = Policy()
+    backup = save_site(site) if has_backup else initial_backup
+    update_policy(coordinator, site, statistic_cap="1", requires_source=change)
+    roll_back_site(site, backup)
+    restore_site(coordinator, site)
+    assert site.dataset.policy == Policy(statistic_cap="1", requires_source=change is None)
 
 
 def test_coordinator_can_present_a_withdrawn_setting(coordinator, site):

@@ -200,7 +200,7 @@ def test_restore_audits_the_merged_policy(coordinator, site):
     site.submit(commands.UpdatePolicy(DATASET, forbidden_columns=("smoker",), statistic_cap="1"))
     restore_site(coordinator, site)
     expected = Policy(statistic_cap="1", forbidden_columns=("smoker",), blocked_analysts=("eve",))
-    assert site.dataset.policy == expected
+    assert site.dataset.policy == replace(expected, requires_source=False)
     assert "smoker; blocked analysts: eve" in list_audit_records(site, "set_policy")[-1]["detail"]
 
 

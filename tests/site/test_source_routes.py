@@ -2,13 +2,14 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from stickystats.protocol.messages import encode
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.net.addresses import AddressBook
-from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
 from stickystats.site.server.methods import CheckSources
 from stickystats.site.server.sources.source_routes import SourceRoutes
 
@@ -27,7 +28,7 @@ def create_channel(host):
 
     async def call_replica(method, payload, timeout_s):
         if host is None:
-            raise RpcError("no connection")
+            raise RpcUnavailable("no connection")
         return encode(SourceReport(host, b""))
 
     return call_replica
@@ -41,6 +42,19 @@ def test_check_goes_to_the_replica_that_has_stayed(addresses):
         assert asyncio.run(routes.call_host(host, REQUEST)).host == host
     addresses.set_address("r3", "new:3")
     assert asyncio.run(routes.call_host("holder", REQUEST)) == "unreachable"
+
+
+def test_paused_replica_does_not_hide_another_on_its_host(addresses):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    routes = SourceRoutes(addresses.hosts, {"r2": wait_forever, "r3": create_channel("holder")})
+    assert asyncio.run(routes.call_host("holder", REQUEST)).host == "holder"
+
+
+def test_host_that_answers_with_an_error_is_not_unreachable(addresses):
+    routes = SourceRoutes(addresses.hosts, {"r2": AsyncMock(side_effect=RpcError("failed"))})
+    assert asyncio.run(routes.call_host("holder", REQUEST)) == "failed"
 
 
 @pytest.mark.parametrize(("host", "is_accepted"), [("holder", True), ("", False), ("new", False)])

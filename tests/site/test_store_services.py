@@ -12,6 +12,7 @@ import pytest
 
 from stickystats.protocol.messages import encode
 from stickystats.protocol.source_file import SourceFile
+from stickystats.protocol.source_report import SourceReport
 from stickystats.query.schema.model import parse_schema
 from stickystats.runtime.net.rpc import RpcUnavailable
 from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
@@ -228,13 +229,35 @@ def test_threads_of_replaced_source_checks_end_without_a_garbage_collection(repl
         gc.enable()
 
 
+def test_hung_check_answers_every_poll_and_its_report_can_be_read_twice(
+    replica, tmp_path, monkeypatch
+):
+    is_unblocked, report = threading.Event(), SourceReport("host", b"")
+    monitor = Mock(read_report=Mock(side_effect=lambda _: is_unblocked.wait() and report))
+    monkeypatch.setattr(source_checks, "SourceMonitor", lambda *_: monitor)
+    request = methods.CheckSources("people", (), b"id", is_for_vote=True)
+
+    async def poll_check():
+        checks = SourceChecks(replica, "host", tmp_path)
+        assert await checks.check_sources(request) == "running"
+        monkeypatch.setattr(source_checks, "STALL_TIMEOUT_S", 0)
+        assert await checks.check_sources(request) == "stalled"
+        is_unblocked.set()
+        while await checks.check_sources(request) != report:
+            pass
+        assert await checks.check_sources(request) == report
+
+    asyncio.run(poll_check())
+    assert monitor.read_report.call_count == 1
+
+
 def test_concurrent_publications_each_hash_their_sources_once(replica, tmp_path, monkeypatch):
     is_hash_finished, monitors = threading.Event(), []
 
     def create_monitor(sources, verified_files, on_hash):
         def read_report(is_strict):
             while not is_hash_finished.wait(0.001):
-                on_hash(True)
+                on_hash()
 
         monitors.append(Mock(read_report=read_report))
         return monitors[-1]

@@ -102,4 +102,4 @@ def test_deleting_a_link_on_shared_storage_needs_no_dead_host(export_directory):
     link.unlink()
     holders.record_result(result := replace(monitor.read_report(), host="running"))
     holders.share_result(result, "dead")
-    assert holders.list_required_hosts(["running"]) == []
+    assert all(holders.has_substitute(host, ["running"]) for host in holders.readers)

@@ -59,9 +59,6 @@ class Group(Protocol):
         On the leader, this is also true of a recovering follower.
         """
 
-    def request_probes(self) -> None:
-        """Update `is_replica_slow` sooner than usual, because a replica answers late."""
-
     def send_to_replica(self, name: str, payload: bytes) -> None:
         """Send `payload` to the application of replica `name`, with the current or next flush.
 

@@ -166,9 +166,6 @@ class Replica(Generic[A]):
         unusable = (raft.slow_names, raft.disconnected_names, self.comparison.diverged_names)
         return is_recovering or any(name in names for names in unusable)
 
-    def request_probes(self) -> None:
-        self.selection.probes.request_urgent_probe()
-
     def send_to_replica(self, name: str, payload: bytes) -> None:
         self.raft.outbox.append((name, ApplicationMessage(payload)))
 

@@ -212,7 +212,7 @@ class StewardClient:
                     result = await call_method(self._channels[name], request, CHECK_TIMEOUT_S)
                     if isinstance(result, SourceReport):
                         results[name] = replace(result, host=self.hosts[name])
-                    elif result == "hashing":
+                    elif result == "running":
                         deadline_s = time.monotonic() + self._timeout_s
                     elif any(report.has_all_sources() for report in results.values()):
                         return

@@ -49,12 +49,13 @@ MIN_REFRESH_ROW_SHARE = 0.5
 class Publication:
     report: "LoadReport"
     is_rebinding: bool  # The snapshot id was already bound to these rows.
-    source_hosts: list[str]  # Those that can check the sources. Releases need one of them.
+    source_hosts: list[str]  # Those that can check the sources.
     host_count: int  # Of the group.
     # The reason for each replica that has yet to fetch the store, or to erase retired stores.
     replicas_without_store: dict[str, str]
     replicas_not_erased: dict[str, str]
     current_snapshot: str  # Another one, if the publication only replaced lost rows.
+    requires_source: bool = False  # Releases need one of `source_hosts`.
 
 
 def _refuse_refresh(reason: str) -> None:
@@ -164,6 +165,7 @@ def publish_snapshot(
         upload_failures,
         erase_failures,
         snapshot,
+        status.policy.requires_source,
     )
 
 

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from stickystats.privacy.amounts import format_amount, parse_amount
 from stickystats.protocol.messages import (
     DatasetView,
-    Policy,
     SiteEvent,
     encode,
 )
@@ -19,6 +18,7 @@ from stickystats.query.schema.model import decode_schema, is_schema_subset
 from stickystats.site.server.steward.history_server import GetLocalState
 from stickystats.site.server.storage.builds import UNKNOWN_BUILDS
 from stickystats.site.state import commands
+from stickystats.site.state.model import INITIAL_POLICY
 from stickystats.site.state.recovery.restore import group_views, merge_snapshots
 from stickystats.site.state.recovery.settings import merge_settings
 from stickystats.steward.builds import record_build
@@ -195,7 +195,7 @@ class RestorePlan:
 
     def _plan_views(self, name: str, lost_views: list[DatasetView]) -> Iterator[str]:
         latest = self._views.get(name, lost_views[0])
-        empty = DatasetView(latest.lineage, latest.total, Policy(), (), None, {})
+        empty = DatasetView(latest.lineage, latest.total, INITIAL_POLICY, (), None, {})
         local = self._comparison.local.views.get(name, empty)
         if name in self._comparison.local.unaccounted_datasets:
             lost_views = [replace(view, settings_signature=b"") for view in lost_views]

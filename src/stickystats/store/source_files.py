@@ -79,7 +79,7 @@ class FileMonitor:
         size_bytes: int,
         digest: bytes,
         verified_signature: StatSignature | None = None,
-        on_hash: Callable[[bool], None] = lambda _: None,
+        on_hash: Callable[[], None] = lambda: None,
         compute_digest: Callable[[], bytes] | None = None,
     ) -> None:
         """`compute_digest` replaces `hash_file`."""
@@ -87,9 +87,7 @@ class FileMonitor:
         self.path = path
         self.digest = digest
         self._size_bytes = size_bytes
-        # The argument of `on_hash` is whether `stat` shows that the file may have been written.
-        self._on_hash: Callable[[], None] = lambda: on_hash(True)
-        self._on_rehash: Callable[[], None] = lambda: on_hash(False)
+        self._on_hash = on_hash
         self._lock = threading.Lock()
         self._signature = verified_signature
         self._is_changed = False
@@ -138,7 +136,7 @@ class FileMonitor:
             self._has_reliable_timestamps = has_reliable_timestamps(file.fileno())
         if not self._has_reliable_timestamps:
             evict_cached_pages(self.path)  # NFS validates its cache by timestamps too.
-            self._is_changed = self._differs_from_digest(self._on_rehash)
+            self._is_changed = self._differs_from_digest(self._on_hash)
 
     def audit_content(self) -> None:
         """Hash the file without blocking checks, and drop a cached result that it contradicts."""
@@ -214,7 +212,7 @@ class SourceMonitor:
         self,
         files: Sequence[SourceFile],
         verified_files: VerifiedFiles | None = None,
-        on_hash: Callable[[bool], None] = lambda _: None,
+        on_hash: Callable[[], None] = lambda: None,
     ) -> None:
         self._files = files
         self._monitors: dict[str, FileMonitor] = {}

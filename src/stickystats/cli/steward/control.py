@@ -60,6 +60,13 @@ def show_policy(
             "--require-purpose/--no-require-purpose", help="Refuse a release with no purpose."
         ),
     ] = None,
+    requires_source: Annotated[
+        bool | None,
+        typer.Option(
+            "--require-source/--no-require-source",
+            help="Make new releases wait while every machine with the source files is down.",
+        ),
+    ] = None,
     pooled_max_colluding: Annotated[
         str | None,
         typer.Option(
@@ -105,6 +112,7 @@ def show_policy(
             pooled_max_colluding=_parse_max_colluding(pooled_max_colluding),
             confirmed_roster_id=_parse_roster_id(confirm_roster),
             max_dropped_sites=max_dropped_sites,
+            requires_source=requires_source,
         )
         if command != UpdatePolicy(dataset):
             with tolerate_coordinator_timeout():
@@ -221,6 +229,7 @@ def _print_policy(status: DatasetStatus, as_json: bool) -> None:
         ["forbidden columns", ", ".join(policy.forbidden_columns) or "none"],
         ["blocked analysts", ", ".join(policy.blocked_analysts) or "none"],
         ["purpose", "required" if policy.requires_purpose else "optional"],
+        ["source check", "required" if policy.requires_source else "skipped while down"],
         ["pooled output", _describe_pooled_setting(policy)],
         ["standing approval", _describe_standing_approval(policy)],
     ]

@@ -101,11 +101,11 @@ def publish_snapshot(
     print_load_warnings(publication.report)
     for replica, reason in publication.replicas_without_store.items():
         print_warning(f"{replica} will fetch the store from a peer later: {reason}")
-    if len(publication.source_hosts) == 1 < publication.host_count:
+    if publication.requires_source and len(publication.source_hosts) == 1 < publication.host_count:
         print_warning(
-            f"only host {publication.source_hosts[0]} has read the source files, so new releases "
-            "wait while it is down; a copy at the same paths on another replica's machine, or "
-            "shared storage, restores failover"
+            f"only host {publication.source_hosts[0]} has read the source files, and the policy "
+            "requires its check, so new releases wait while it is down; copy them to the same "
+            "paths on another replica's machine, or run `site policy --no-require-source`"
         )
     _warn_of_pending_erasures(publication.replicas_not_erased)
     verb = "Rebound" if publication.is_rebinding else "Published"

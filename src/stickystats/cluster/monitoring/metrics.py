@@ -44,6 +44,7 @@ GAUGES = {
     "ledger_sequence": "The length of the site's audit chain.",
     "missing_stores": "Snapshots of which the site replica has no verified store.",
     "is_drifted": "Whether the sources of the current snapshot changed.",
+    "skipped_source_hosts": "Hosts that are down, and whose source files releases do not check.",
     "is_paused": "Whether the steward has paused the dataset.",
     "pending_releases": "Accepted releases that are not finished.",
     "catalogue_entries": "Saved releases, and charges recorded without a release.",

@@ -76,11 +76,6 @@ class Probes:
         self._own_end_ms = max(self._own_end_ms, self._raft.now_ms + duration_ms)
         self._extend_activity(duration_ms)
 
-    def request_urgent_probe(self) -> None:
-        self._is_urgent = True
-        self.keep_active(self._raft.settings.heartbeat_interval_ms)
-        self._advance_deadline()
-
     def _advance_deadline(self) -> None:
         earliest_ms = max(self.get_earliest_probe_ms(), self._raft.now_ms)
         self.deadline_ms = min(self.deadline_ms, earliest_ms)

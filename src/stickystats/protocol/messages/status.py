@@ -38,6 +38,9 @@ class Policy(Message, frozen=True):
     max_dropped_sites: Annotated[int, msgspec.Meta(ge=0, lt=MAX_MEMBERS)] = 0
     # The latest roster that the steward approved manually, once `max_dropped_sites` has been set.
     approved_roster_id: Digest | None = None
+    # An intact store does not replace the check of a host that is down. New datasets start without
+    # it; the default is for the policies that versions before 0.9.0 stored, also in their backups.
+    requires_source: bool = True
 
 
 class SnapshotView(Message, frozen=True):

@@ -62,6 +62,11 @@ class SiteHealth:
         for name, dataset in state.datasets.items():
             if dataset.drifted_hosts:
                 yield f"the source files of {name} changed; restore them or publish a new snapshot"
+            for host in dataset.skipped_hosts:
+                yield (
+                    f"releases do not wait for host {host} to check the source files of {name}: "
+                    "it has not answered, so a change there is noticed only at its return"
+                )
             yield from self._confirmation.list_problems(name)
         for key, copy_state in self._copies.get_states().items():
             if status := self._migration_statuses.get(key):
@@ -122,6 +127,7 @@ class SiteHealth:
             amounts = {key: getattr(dataset, key) for key in ("total", "charged", "reserved")}
             yield from list_budget_samples(amounts, labels | {"unit": dataset.unit})
             yield Sample("is_drifted", bool(dataset.drifted_hosts), labels)
+            yield Sample("skipped_source_hosts", len(dataset.skipped_hosts), labels)
             yield Sample("is_paused", dataset.policy.is_paused, labels)
 
 

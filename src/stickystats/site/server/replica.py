@@ -9,7 +9,7 @@ from stickystats.runtime.host import Host
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.site.commit.jobs import DrawJob, DrawValues
 from stickystats.site.commit.participant import Participant
-from stickystats.site.state.commands import RecordSourceCheck
+from stickystats.site.state.commands import RecordSourceCheck, RecordSourceSkip
 from stickystats.site.state.machine import SiteMachine
 
 READ_TIMEOUT_S = 2.0
@@ -42,13 +42,7 @@ class SiteReplica:
     def get_time_ms() -> int:
         return time.time_ns() // 1_000_000
 
-    def is_replica_slow(self, name: str) -> bool:
-        return self._host.group.is_replica_slow(name)
-
-    def request_probes(self) -> None:
-        self._host.deliver_input(self._host.group.request_probes)
-
-    def propose(self, entry: RecordSourceCheck) -> None:
+    def propose(self, entry: RecordSourceCheck | RecordSourceSkip) -> None:
         self._host.deliver_input(self._host.group.propose, encode(entry))
 
     def stop_with_error(self, error: Exception) -> None:

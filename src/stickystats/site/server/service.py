@@ -117,7 +117,7 @@ def _start_services(
     routes = SourceRoutes(host_names, peers)
     routes.register_methods(transport)
     drift_monitor = DriftMonitor(
-        replica, config.name, host_names, routes, source_checks, task_group
+        replica, config.name, host_names, store_sync.copies, routes, source_checks, task_group
     )
     confirmation = drift_monitor.confirmation
     workers = DrawWorkers(

@@ -180,6 +180,7 @@ class UpdatePolicy(DatasetCommand, frozen=True, tag=20):
     confirmed_roster_id: bytes | None = None  # The roster that `pooled_max_colluding` refers to.
     allows_older_roster: bool = False  # If set, `confirmed_roster_id` need not be the newest.
     max_dropped_sites: int | None = None  # `confirmed_roster_id` applies to it too.
+    requires_source: bool | None = None
 
 
 class ReplaceKeys(Message, frozen=True, tag=21):
@@ -301,6 +302,15 @@ class RecordSourceCheck(Entry, frozen=True, tag=6):
     report: SourceReport | None = None  # Versions up to 0.5.0 recorded none.
 
 
+class RecordSourceSkip(Entry, frozen=True, tag=600):
+    """Votes start or stop to skip the source files of `host`. The start precedes the first."""
+
+    dataset: str
+    source_version: int
+    host: str
+    is_skipped: bool
+
+
 class CheckPosition(Entry, frozen=True, tag=7):
     position: Position
 
@@ -369,6 +379,7 @@ AnyEntry = (
     | StewardAction
     | AttemptBatch
     | RecordSourceCheck
+    | RecordSourceSkip
     | CheckPosition
     | RecordRestore
     | RecordColdStart

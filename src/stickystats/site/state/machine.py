@@ -19,7 +19,7 @@ from stickystats.protocol.roster import Roster
 from stickystats.protocol.state_format import decode_state
 from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditEvent, AuditTrail
-from stickystats.site.state.drift import record_source_check
+from stickystats.site.state.drift import record_source_check, record_source_skip
 from stickystats.site.state.ledger import Ledger
 from stickystats.site.state.model import SiteState
 from stickystats.site.state.networks import UsedNetworks
@@ -84,6 +84,8 @@ class SiteMachine:
                     return str(error)
             case commands.RecordSourceCheck():
                 record_source_check(state, self.audit, entry)
+            case commands.RecordSourceSkip():
+                record_source_skip(state, self.audit, entry)
             case commands.CheckPosition():
                 self._check_position(entry)
             case commands.SaveRevocations():

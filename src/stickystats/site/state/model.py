@@ -26,6 +26,8 @@ from stickystats.protocol.source_report import SourceReport
 from stickystats.protocol.times import MILLISECONDS_PER_DAY
 from stickystats.site.state.transitions import AttemptState
 
+INITIAL_POLICY = Policy(requires_source=False)  # Of a new dataset.
+
 
 class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     as_of: str | None
@@ -117,6 +119,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     in_doubt_releases: dict[int, bytes] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
     in_doubt_payers: dict[int, SignedPayers] = {}  # For `in_doubt_draws`.
+    skipped_hosts: tuple[str, ...] = ()  # Votes do not wait for their checks of `sources`.
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""
@@ -187,7 +190,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
 
     def set_current_snapshot(self, snapshot: str | None) -> None:
         self.current_snapshot = snapshot
-        self.sources = ()
+        self.sources = self.skipped_hosts = ()
         self.source_version += 1
         self.drifted_hosts, self.source_hosts, self.source_reports = [], {}, {}
         self.is_unwatched = self.are_sources_lost = False

@@ -68,6 +68,7 @@ class Policy(TypedDict):
     pooled_roster_id: Id | None
     max_dropped_sites: int
     approved_roster_id: Id | None
+    requires_source: bool
 
 
 class DatasetSite(TypedDict):

@@ -31,9 +31,9 @@ class _Draw(NamedTuple):
 
 
 def _is_permissive(policy: Policy) -> bool:
-    """The replaced fields concern rosters and pooled output, which are checked elsewhere."""
+    """The replaced fields concern rosters, sources and pooled output, and are checked elsewhere."""
     rosters = {"max_dropped_sites": 0, "approved_roster_id": None, "pooled_roster_id": None}
-    return replace(policy, pooled_max_colluding=None, **rosters) == Policy()
+    return replace(policy, pooled_max_colluding=None, requires_source=True, **rosters) == Policy()
 
 
 class SitePolicies:

@@ -1,24 +1,22 @@
-"""Drift confirmation, without I/O: a vote waits until a holder of the sources has checked them.
+"""Drift confirmation, without I/O: a vote waits until the holders of the sources have checked them.
 
 Only the leader runs it. The prepares that arrive between two flushes form a batch. While their
 scans run, the leader asks each host that reads the sources for a check that begins after the batch
 arrived. It proposes any news before it lets the batch vote, and the ledger refuses a prepare while
 a host is drifted. A leader's proposals apply in order, so no report can overtake a newer one.
 
-A yes vote needs a complete check of every holder's files, by that host or by another that holds
-them too. Without one, the batch waits. A host stays a holder after a deletion, since other rows can
-appear at the same path. A host whose check is not needed is awaited while prompt:
+A yes vote needs a complete check by every holder that answers, however slowly. A host stays a
+holder after a deletion, since other rows can appear at the same path. A holder is skipped if it is
 
-    awaited   -> suspended   a check is late and the group's probes find the host's replicas slow,
-                             or its late checks add up to MAX_DELAY_MS, as on a slow file system
-    suspended -> awaited     its checks have been prompt for about 0.1 s
+    silent, and another host has checked all of its files; or
+    down, the leader's store is intact, and the policy has no `requires_source`.
 
-A suspended host is still asked, and its results still count when they arrive.
+A skipped host is still asked for each batch, and is awaited again from its first answer.
 """
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal, NamedTuple, Protocol
@@ -26,18 +24,19 @@ from typing import Literal, NamedTuple, Protocol
 from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.site.commit.jobs import DrawJob, DrawValues
+from stickystats.site.commit.sources.probes import Probe
 from stickystats.site.commit.sources.source_holders import SourceHolders
-from stickystats.site.state.commands import RecordSourceCheck
+from stickystats.site.commit.sources.store_copies import StoreCopies
+from stickystats.site.state.commands import RecordSourceCheck, RecordSourceSkip
 from stickystats.site.state.machine import SiteMachine
 
 BACKGROUND_INTERVAL_MS = 1000.0
 RETRY_INTERVAL_MS = 200.0  # After a failed check, while a batch waits.
-# A check is late once it has taken this long, plus the time for each source.
-PROMPT_CHECK_MS = 40.0
-CHECK_MS_PER_SOURCE = 0.1
-MAX_DELAY_MS = 240.0
-RESUMPTION_DELAY_MS = 0.9 * MAX_DELAY_MS
-DELAY_DECAY_RATE = 0.2  # A host that is late for less than this share of the time stays awaited.
+MAX_TICK_MS = 50.0  # A longer time between two ticks is this process's own pause.
+TICK_INTERVAL_MS = 40.0  # While a timeout is running.
+# From the last vote that skipped a host until the log records the end. Otherwise a host that is
+# silent intermittently would add two audit events per batch.
+SKIP_END_DELAY_MS = 2000.0
 
 
 class Check(NamedTuple):
@@ -48,12 +47,18 @@ class Check(NamedTuple):
     is_for_vote: bool  # Otherwise it may trust timestamps on every file system.
 
 
-# A check continues after "hashing", which is about a file that was written, after "rehashing",
-# which is the routine hash on a file system with unreliable timestamps, and after "pending".
-CheckProgress = SourceReport | Literal["hashing", "rehashing", "pending"]
-CheckResult = CheckProgress | Literal["unreachable"]
+# A check continues after "running", and after "stalled", which means no recent progress.
+CheckProgress = SourceReport | Literal["running", "stalled"]
+# "failed" is an error response from the host, and "unreachable" is no response.
+CheckResult = CheckProgress | Literal["failed", "unreachable"]
 # The callback must run later and exactly once.
 StartCheck = Callable[[Check, Callable[[CheckResult], None]], None]
+
+_ERRORS = {
+    "stalled": "its file system is slow or hangs",
+    "failed": "its check fails, and its log names the cause",
+    "unreachable": "no replica there answers",
+}
 
 
 class Replica(Protocol):
@@ -66,38 +71,16 @@ class Replica(Protocol):
 
     def get_time_ms(self) -> int: ...
 
-    def is_replica_slow(self, name: str) -> bool: ...
-
-    def request_probes(self) -> None: ...
-
-    def propose(self, entry: RecordSourceCheck) -> None: ...
+    def propose(self, entry: RecordSourceCheck | RecordSourceSkip) -> None: ...
 
     def finish_job(self, job: DrawJob, values: DrawValues) -> None: ...
 
 
 @dataclass(slots=True)
 class _Batch:
-    number: int = 0  # Batches, checks and results are numbered in one ascending sequence.
+    number: int = 0
     is_drifted: bool | None = None  # `None` until the checks suffice.
     finished_jobs: list[tuple[DrawJob, DrawValues]] = field(default_factory=list)
-
-
-@dataclass(slots=True)
-class _Probe:
-    """The checks of one `source_version` on one host. At most one is in progress."""
-
-    host: str
-    delay_ms: float = 0.0  # The sum of recent lateness.
-    is_suspended: bool = False
-    is_requested: bool = True
-    is_available: bool = True  # Its latest result was neither "unreachable" nor "pending".
-    is_reachable: bool = True
-    remaining_ms: float | None = None  # Until the check in progress is late.
-    error: str = ""  # Why its latest check is incomplete.
-    answered_number: int = 0  # Of the latest check that ended, or is "pending".
-    checked_number: int = 0  # Of the latest complete check.
-    checked_result: SourceReport | None = None
-    report_number: int = 0  # Of the arrival of the latest report.
 
 
 @dataclass(slots=True)
@@ -107,47 +90,56 @@ class _Watch:
     dataset: str
     source_version: int
     sources: tuple[SourceFile, ...]
-    hosts: dict[str, str]  # By replica.
     holders: SourceHolders
-    probes: list[_Probe]
     batches: deque[_Batch]  # Those that wait for checks, oldest first.
+    logged_reports: dict[str, SourceReport]  # By host, proposals included.
+    skip_times_ms: dict[str, float]  # Of the latest skip, by host that is logged as skipped.
+    hosts: dict[str, str] = field(default_factory=dict)  # By replica.
+    probes: dict[str, Probe] = field(default_factory=dict)  # By host.
+    former_probes: dict[str, Probe] = field(default_factory=dict)  # Of hosts without a replica.
 
     def set_hosts(self, hosts: Mapping[str, str]) -> None:
         """Keep the reports, some of which may be proposed and not applied yet."""
-        self.hosts, probes = dict(hosts), {probe.host: probe for probe in self.probes}
+        self.hosts = dict(hosts)
         distinct_hosts = list(dict.fromkeys(hosts.values())) if self.sources else []
-        self.probes = [probes.get(host) or _Probe(host) for host in distinct_hosts]
+        self.probes = {host: self.probes.get(host) or Probe(host) for host in distinct_hosts}
         self.holders.set_hosts(distinct_hosts)
 
-    def needs_host(self, host: str) -> bool:
-        """Return False if the other hosts' checks already suffice for the oldest batch."""
-        number = self.batches[0].number if self.batches else math.inf
-        checked_hosts = [probe.host for probe in self.probes if probe.checked_number > number]
-        return host in self.holders.list_required_hosts(checked_hosts)
+    def get_probe(self, host: str) -> Probe:
+        """A host whose last replica has moved is permanently down."""
+        if host in self.probes:
+            return self.probes[host]
+        probe = self.former_probes.setdefault(host, Probe(host, error="it has no replica"))
+        probe.call_duration_ms = probe.silence_duration_ms = math.inf
+        return probe
 
-    def list_asked_probes(self) -> list[_Probe]:
-        """The other hosts have no source file, and check only in the background."""
-        readers, reports = self.holders.readers, self.holders.reports
-        return [
-            probe
-            for probe in self.probes
-            if probe.host in readers
-            or probe.host in self.holders.drifted_hosts
-            or probe.host not in reports
-            or not readers
-        ]
+    def list_asked_probes(self) -> list[Probe]:
+        """The other hosts have reported no source file, and check only in the background."""
+        holders = self.holders
+        unreported_hosts = [host for host in self.probes if host not in holders.reports]
+        hosts = [*holders.readers, *sorted(holders.drifted_hosts), *unreported_hosts]
+        return list(map(self.get_probe, dict.fromkeys(hosts)))
+
+    def list_checked_hosts(self, batch_number: int) -> list[str]:
+        return [host for host, probe in self.probes.items() if probe.checked_number > batch_number]
 
 
 class DriftConfirmation:
     """Call `tick` before each group of inputs and at the deadline, and `flush` afterwards."""
 
     def __init__(
-        self, replica: Replica, name: str, hosts: Mapping[str, str], start_check: StartCheck
+        self,
+        replica: Replica,
+        name: str,
+        hosts: Mapping[str, str],
+        copies: StoreCopies,
+        start_check: StartCheck,
     ) -> None:
         """`hosts` has the host of every replica, including `name`. A peer's changes if it moves."""
         self._replica = replica
         self._hosts = hosts
         self._local_host = hosts[name]
+        self._copies = copies
         self._start_check = start_check
         self._term: int | None = None
         self._last_number = 0
@@ -176,17 +168,9 @@ class DriftConfirmation:
     def request_background_check(self) -> None:
         self._background_deadline_ms = -math.inf
 
-    def list_suspended_hosts(self, name: str) -> list[str]:
-        """Return the slow hosts that read the sources of dataset `name`."""
-        probes = self._watches[name].list_asked_probes() if name in self._watches else ()
-        return [probe.host for probe in probes if probe.is_suspended]
-
     def is_source_unavailable(self, name: str) -> bool:
         """Return whether the votes on dataset `name` need a host whose latest check failed."""
-        if (watch := self._watches.get(name)) is None:
-            return False
-        hosts = [probe.host for probe in watch.probes if not probe.error]
-        return bool(watch.holders.list_required_hosts(hosts))
+        return name in self._watches and bool(self._list_blocking_probes(self._watches[name]))
 
     def list_problems(self, name: str) -> Iterator[str]:
         """Describe the failing checks of dataset `name`. Only the leader knows them."""
@@ -198,35 +182,17 @@ class DriftConfirmation:
                 f"no replica can read {subject}, so a change is not detected; make them readable, "
                 "or accept that with `site unwatch`"
             )
-        errors = {probe.host: probe.error for probe in watch.probes}
-        list_required_hosts = watch.holders.list_required_hosts
-        for host in list_required_hosts([host for host in errors if not errors[host]]):
+        for probe in self._list_blocking_probes(watch):
             yield (
-                f"releases wait until host {host} has checked {subject}: "
-                f"{errors.get(host, 'it has no replica')}; if the files or the host are gone "
-                "for good, run `site unwatch`"
+                f"releases wait until host {probe.host} has checked {subject}: {probe.error}; "
+                "if the files or the host are permanently gone, run `site unwatch`"
             )
-        prompt_hosts = [it.host for it in watch.probes if not (it.error or it.is_suspended)]
-        skipped_hosts = watch.holders.readers.keys() - list_required_hosts(prompt_hosts)
-        for probe in watch.probes:
-            has_problem = probe.is_reachable and (probe.is_suspended or probe.error)
-            if has_problem and probe.host in skipped_hosts:
-                yield (
-                    f"releases do not wait for host {probe.host} to check {subject}: "
-                    f"{probe.error or 'it checks them too slowly'}"
-                )
 
     def tick(self, now_ms: float) -> None:
         elapsed_ms, self._now_ms = now_ms - self._now_ms, now_ms
         self._update_leadership()
-        # Time past the deadline is this process's own pause, which must not suspend a host.
-        step_ms = min(elapsed_ms, PROMPT_CHECK_MS)
-        for watch, probe in self._list_timed_probes():
-            probe.delay_ms = max(0.0, probe.delay_ms - elapsed_ms * DELAY_DECAY_RATE)
-            if probe.remaining_ms is not None:
-                probe.remaining_ms -= step_ms
-                if probe.remaining_ms <= 0:
-                    self._add_delay(watch, probe, min(step_ms, -probe.remaining_ms))
+        for probe in self._list_remote_probes():
+            probe.advance_time(min(elapsed_ms, MAX_TICK_MS))
 
     def flush(self) -> None:
         is_background_due = self._now_ms >= self._background_deadline_ms
@@ -238,25 +204,18 @@ class DriftConfirmation:
             if (batch := self._open_batches.pop(watch.dataset, None)) is not None:
                 batch.number = self._take_number()
                 watch.batches.append(batch)
-                for probe in watch.list_asked_probes():
-                    probe.is_requested = True
-            for probe in watch.probes:
-                probe.is_requested |= is_background_due
-                if probe.is_requested and probe.remaining_ms is None:
-                    probe.is_requested, number = False, self._take_number()
-                    check = Check(
-                        probe.host, watch.dataset, watch.sources, number, bool(watch.batches)
-                    )
-                    self._poll_check(watch, probe, check)
+            self._share_results(watch)
+            self._propose_reports(watch)
+            self._start_checks(watch, is_background_due)
             self._decide_batches(watch)
+            self._end_skips(watch)
 
     def get_deadline_ms(self) -> float:
-        for _, probe in self._list_timed_probes():
-            if probe.remaining_ms is not None:
-                if 0 < probe.remaining_ms < PROMPT_CHECK_MS:
-                    return self._now_ms + math.ceil(probe.remaining_ms)
-                return self._now_ms + PROMPT_CHECK_MS
-        return self._background_deadline_ms
+        deadline_ms = self._background_deadline_ms
+        for probe in self._list_remote_probes():
+            if (remaining_ms := probe.get_remaining_ms()) is not None:
+                deadline_ms = min(deadline_ms, self._now_ms + min(remaining_ms, TICK_INTERVAL_MS))
+        return deadline_ms
 
     def _update_leadership(self) -> bool:
         """Return whether this replica leads. The participant forgets its jobs with each term."""
@@ -273,91 +232,77 @@ class DriftConfirmation:
     def _get_watch(self, name: str) -> _Watch:
         dataset, watch = self._replica.machine.state.datasets[name], self._watches.get(name)
         if watch is None or watch.source_version != dataset.source_version:
+            holders = SourceHolders(dataset, list(self._hosts.values()) if dataset.sources else [])
             watch = self._watches[name] = _Watch(
                 name,
                 dataset.source_version,
                 dataset.sources,
-                {},
-                SourceHolders(dataset, list(self._hosts.values()) if dataset.sources else []),
-                [],
+                holders,
                 watch.batches if watch else deque(),
+                dict(holders.reports),
+                dict.fromkeys(dataset.skipped_hosts, self._now_ms),
             )
         if watch.hosts != self._hosts:
             watch.set_hosts(self._hosts)
         return watch
 
-    def _list_timed_probes(self) -> list[tuple[_Watch, _Probe]]:
-        """A group's only host can never be skipped, so its checks need no timer."""
-        watches = [watch for watch in self._watches.values() if len(watch.probes) > 1]
-        return [(watch, probe) for watch in watches for probe in watch.probes]
+    def _list_remote_probes(self) -> list[Probe]:
+        """The leader's own host is never silent."""
+        probes = (probe for watch in self._watches.values() for probe in watch.probes.values())
+        return [probe for probe in probes if probe.host != self._local_host]
 
-    def _poll_check(self, watch: _Watch, probe: _Probe, check: Check) -> None:
-        probe.remaining_ms = PROMPT_CHECK_MS + CHECK_MS_PER_SOURCE * len(watch.sources)
-        self._start_check(check, partial(self._receive_result, watch, probe, check))
-
-    def _is_host_slow(self, host: str) -> bool:
-        names = [name for name in self._hosts if self._hosts[name] == host]
-        return host != self._local_host and all(map(self._replica.is_replica_slow, names))
-
-    def _add_delay(self, watch: _Watch, probe: _Probe, delay_ms: float) -> None:
-        if self._is_host_slow(probe.host):
-            delay_ms = MAX_DELAY_MS
-        elif watch.batches and not probe.is_suspended and probe.host != self._local_host:
-            self._replica.request_probes()
-        probe.delay_ms = min(probe.delay_ms + delay_ms, MAX_DELAY_MS)
-        probe.is_suspended |= probe.delay_ms == MAX_DELAY_MS
+    def _start_checks(self, watch: _Watch, is_background_due: bool) -> None:
+        for probe in watch.list_asked_probes() if watch.batches else ():
+            probe.is_requested |= probe.started_number < watch.batches[-1].number
+        for probe in watch.probes.values():
+            probe.is_requested |= is_background_due
+            if probe.is_requested and not probe.is_running:
+                probe.is_requested, probe.is_running = False, True
+                probe.started_number = number = self._take_number()
+                check = Check(probe.host, watch.dataset, watch.sources, number, bool(watch.batches))
+                self._start_check(check, partial(self._receive_result, watch, probe, check))
 
     def _receive_result(
-        self, watch: _Watch, probe: _Probe, check: Check, result: CheckResult
+        self, watch: _Watch, probe: Probe, check: Check, result: CheckResult
     ) -> None:
         if not self._update_leadership() or watch is not self._get_watch(watch.dataset):
             return
-        assert probe.remaining_ms is not None
-        if result == "rehashing" and (probe.is_suspended or not watch.needs_host(probe.host)):
-            # `remaining_ms` keeps running, so a host that reads slower than another is suspended.
-            return self._start_check(check, partial(self._receive_result, watch, probe, check))
-        is_late, probe.remaining_ms = probe.remaining_ms < 0, None
-        probe.is_suspended &= is_late or probe.delay_ms > RESUMPTION_DELAY_MS
-        probe.is_available = result not in ("unreachable", "pending")
-        probe.is_reachable = result != "unreachable"
-        if result in ("hashing", "rehashing"):
-            return self._poll_check(watch, probe, check)
-        probe.answered_number, previous_reports = check.number, dict(watch.holders.reports)
+        if result == "unreachable":
+            probe.record_unreachable()
+        else:
+            probe.record_answer()
+        probe.is_stalled = result == "stalled"
         if isinstance(result, SourceReport):
-            probe.error, probe.report_number = (
-                watch.holders.record_result(result),
-                self._take_number(),
-            )
+            probe.error = watch.holders.record_result(result)
+            probe.report_number = self._take_number()
             if not probe.error:
                 probe.checked_number, probe.checked_result = check.number, result
-        elif result == "pending":
-            probe.error, probe.is_suspended = "its file system is slow or hangs", True
-            self._poll_check(watch, probe, check)
-        else:
-            probe.error = "no replica there answers"
-        self._share_results(watch)
-        for host, report in watch.holders.reports.items():
-            if report is not previous_reports.get(host):
-                location = (watch.dataset, watch.source_version, host)
-                time_ms, is_drifted = (
-                    self._replica.get_time_ms(),
-                    host in watch.holders.drifted_hosts,
-                )
-                self._replica.propose(RecordSourceCheck(time_ms, *location, is_drifted, (), report))
-        # Only more checks can end a suspension, or the wait for a host that failed.
-        if probe.is_suspended or (probe.error and watch.batches):
-            next_check_ms = self._now_ms + (RETRY_INTERVAL_MS if probe.error else PROMPT_CHECK_MS)
-            self._background_deadline_ms = min(self._background_deadline_ms, next_check_ms)
+        elif result != "running":
+            probe.error = _ERRORS[result]
+        elif probe.error in _ERRORS.values():  # A read error stays until the next report.
+            probe.error = ""
+        if result in ("running", "stalled"):
+            return self._start_check(check, partial(self._receive_result, watch, probe, check))
+        probe.ended_number, probe.is_running = check.number, False
+        if probe.error and watch.batches:
+            retry_ms = self._now_ms + RETRY_INTERVAL_MS
+            self._background_deadline_ms = min(self._background_deadline_ms, retry_ms)
 
     def _share_results(self, watch: _Watch) -> None:
         """On shared storage, a later check tells what an unavailable host would find."""
-        probes = {probe.host: probe for probe in watch.probes}
-        for host in watch.holders.reports:
-            target = probes.get(host) or _Probe(host, is_available=False)
-            for probe in () if target.is_available else watch.probes:
+        for target in map(watch.get_probe, watch.holders.reports):
+            for probe in watch.probes.values() if target.is_silent() or target.is_stalled else ():
                 if probe.checked_result and probe.checked_number > target.report_number:
                     target.report_number = probe.checked_number
-                    watch.holders.share_result(probe.checked_result, host)
+                    watch.holders.share_result(probe.checked_result, target.host)
+
+    def _propose_reports(self, watch: _Watch) -> None:
+        for host, report in watch.holders.reports.items():
+            if report is not watch.logged_reports.get(host):
+                watch.logged_reports[host] = report
+                fields = (self._replica.get_time_ms(), watch.dataset, watch.source_version, host)
+                is_drifted = host in watch.holders.drifted_hosts
+                self._replica.propose(RecordSourceCheck(*fields, is_drifted, (), report))
 
     def _decide_batches(self, watch: _Watch) -> None:
         while watch.batches:
@@ -365,19 +310,62 @@ class DriftConfirmation:
             batch.is_drifted = self._find_drift(watch, batch.number)
             if batch.is_drifted is None:
                 return
+            if not batch.is_drifted:
+                self._record_skips(watch, batch.number)
             self._release_jobs(watch.batches.popleft())
 
     def _find_drift(self, watch: _Watch, number: int) -> bool | None:
         """Return `None` unless the checks that began after batch `number` suffice."""
-        pending = [probe for probe in watch.list_asked_probes() if probe.answered_number < number]
-        if not all(probe.is_suspended for probe in pending):
-            return None
-        checked_hosts = [probe.host for probe in watch.probes if probe.checked_number > number]
-        if not (drifted_hosts := watch.holders.drifted_hosts):
-            return None if watch.holders.list_required_hosts(checked_hosts) else False
-        if drifted_hosts.isdisjoint(checked_hosts) and any(it.is_available for it in pending):
-            return None  # That check may find the files restored.
-        return True
+        checked_hosts = watch.list_checked_hosts(number)
+        unchecked = [probe for probe in watch.list_asked_probes() if probe.checked_number < number]
+        if drifted_hosts := watch.holders.drifted_hosts:
+            may_find_restored_files = drifted_hosts.isdisjoint(checked_hosts) and any(
+                probe.ended_number < number and not (probe.is_stalled or probe.is_down(number))
+                for probe in unchecked
+            )
+            return None if may_find_restored_files else True
+        if all(self._can_skip_host(watch, probe, number, checked_hosts) for probe in unchecked):
+            return False
+        return None
+
+    def _can_skip_host(
+        self, watch: _Watch, probe: Probe, number: int, checked_hosts: Collection[str]
+    ) -> bool:
+        if watch.holders.has_substitute(probe.host, checked_hosts):
+            return probe.is_silent(number)
+        return probe.is_down(number) and self._can_use_store(watch.dataset)
+
+    def _can_use_store(self, name: str) -> bool:
+        policy = self._replica.machine.state.datasets[name].policy
+        return not policy.requires_source and self._copies.is_current_store_intact(name)
+
+    def _will_skip_host(self, watch: _Watch, probe: Probe) -> bool:
+        """Predict `_can_skip_host` for the next batch, once the timeouts have passed."""
+        hosts = [it.host for it in watch.probes.values() if not (it.error or it.is_silent())]
+        return probe.is_silent() and (
+            watch.holders.has_substitute(probe.host, hosts) or self._can_use_store(watch.dataset)
+        )
+
+    def _list_blocking_probes(self, watch: _Watch) -> list[Probe]:
+        probes = watch.list_asked_probes()
+        return [probe for probe in probes if probe.error and not self._will_skip_host(watch, probe)]
+
+    def _record_skips(self, watch: _Watch, number: int) -> None:
+        for host in watch.holders.list_unchecked_hosts(watch.list_checked_hosts(number)):
+            if host not in watch.skip_times_ms:
+                self._propose_skip(watch, host, True)
+            watch.skip_times_ms[host] = self._now_ms
+
+    def _end_skips(self, watch: _Watch) -> None:
+        for host, time_ms in list(watch.skip_times_ms.items()):
+            is_recent = self._now_ms - time_ms < SKIP_END_DELAY_MS
+            if not (is_recent or self._will_skip_host(watch, watch.get_probe(host))):
+                del watch.skip_times_ms[host]
+                self._propose_skip(watch, host, False)
+
+    def _propose_skip(self, watch: _Watch, host: str, is_skipped: bool) -> None:
+        fields = (self._replica.get_time_ms(), watch.dataset, watch.source_version, host)
+        self._replica.propose(RecordSourceSkip(*fields, is_skipped))
 
     def _release_jobs(self, batch: _Batch) -> None:
         if batch.is_drifted is not None:

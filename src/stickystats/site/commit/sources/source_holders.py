@@ -88,26 +88,34 @@ class SourceHolders:
         if b"" != report.copy_id == result.copy_id and SourceState.CHANGED not in result.states:
             self.record_result(replace(report, states=result.states))
 
-    def list_required_hosts(self, checked_hosts: Collection[str]) -> list[str]:
-        """Return the hosts that a vote still needs after complete checks on `checked_hosts`."""
+    def has_substitute(self, host: str, checked_hosts: Collection[str]) -> bool:
+        """Return whether a holder among `checked_hosts` covers every known file of `host`."""
+        return any(
+            host not in self.readers or self._can_replace_host(other, host)
+            for other in checked_hosts
+            if other in self.readers
+        )
+
+    def list_unchecked_hosts(self, checked_hosts: Collection[str]) -> list[str]:
+        """Return the holders whose own copy none of `checked_hosts` reads."""
         return [
             host
             for host in self.readers
-            if not any(self._can_replace_host(other, host) for other in checked_hosts)
+            if not any(self._have_same_copy(other, host) for other in checked_hosts)
         ]
 
     def _can_replace_host(self, checked_host: str, host: str) -> bool:
         """A separate copy must have had every file of `host`, and have each that `host` has."""
-        if not self.readers[host] <= self.readers.get(checked_host, set()):
+        if not self.readers[host] <= self.readers[checked_host]:
             return False
-        if checked_host == host or self._have_same_copy(checked_host, host):
+        if self._have_same_copy(checked_host, host):
             return True
         held_indexes = self._held_indexes.get(host, self.readers[host])
         return held_indexes <= self._held_indexes.get(checked_host, set())
 
     def _have_same_copy(self, *hosts: str) -> bool:
         copy_ids = {self.reports[it].copy_id if it in self.reports else b"" for it in hosts}
-        return len(copy_ids) == 1 and all(copy_ids)
+        return len(set(hosts)) == 1 or (len(copy_ids) == 1 and all(copy_ids))
 
     def _update_readers(self) -> None:
         # By host: the indexes of the files that it has or had, and of those that it still has.

@@ -148,13 +148,11 @@ class StoreCopies:
 
     def can_lead(self) -> bool:
         """Return whether no peer could serve the current snapshots sooner."""
-        for name, dataset in self._replica.machine.state.datasets.items():
-            snapshot_id = dataset.current_snapshot or ""
-            if (snapshot := dataset.snapshots.get(snapshot_id)) and snapshot.fingerprint:
-                copy = self._get_copy(StoreKey(name, snapshot_id, snapshot.fingerprint))
-                if copy.state in ("checking", "copying"):
-                    return False
-        return True
+        states = map(self._find_current_state, self._replica.machine.state.datasets)
+        return not any(state in ("checking", "copying") for state in states)
+
+    def is_current_store_intact(self, dataset_name: str) -> bool:
+        return self._find_current_state(dataset_name) == "intact"
 
     def get_stalled_duration_ms(self, key: StoreKey) -> float:
         """Return how long the store has been missing or damaged, or 0 while it is being fetched."""
@@ -187,6 +185,13 @@ class StoreCopies:
         if copy.is_fetching:
             self._yield_leadership(copy)
         self._verify_copy(copy)
+
+    def _find_current_state(self, dataset_name: str) -> CopyState | None:
+        dataset = self._replica.machine.state.datasets[dataset_name]
+        snapshot_id = dataset.current_snapshot or ""
+        if (snapshot := dataset.snapshots.get(snapshot_id)) and snapshot.fingerprint:
+            return self._get_copy(StoreKey(dataset_name, snapshot_id, snapshot.fingerprint)).state
+        return None
 
     def _list_bound_keys(self) -> list[StoreKey]:
         return list_store_keys(self._replica.machine.state)

@@ -11,6 +11,7 @@ from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.host import get_monotonic_ms
 from stickystats.site.commit.jobs import DrawJob
 from stickystats.site.commit.sources.drift import Check, CheckResult, DriftConfirmation
+from stickystats.site.commit.sources.store_copies import StoreCopies
 from stickystats.site.server.methods import CheckSources
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.sources.source_checks import SourceChecks
@@ -23,11 +24,12 @@ class DriftMonitor:
         replica: SiteReplica,
         name: str,
         hosts: Mapping[str, str],
+        copies: StoreCopies,
         routes: SourceRoutes,
         checks: SourceChecks,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        self.confirmation = DriftConfirmation(replica, name, hosts, self._start_check)
+        self.confirmation = DriftConfirmation(replica, name, hosts, copies, self._start_check)
         self._replica = replica
         self._local_host = hosts[name]
         self._routes = routes

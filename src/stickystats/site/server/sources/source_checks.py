@@ -18,7 +18,8 @@ from stickystats.protocol.source_file import SourceFile
 from stickystats.protocol.source_report import SourceReport
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.transport import Transport
-from stickystats.site.commit.sources.drift import PROMPT_CHECK_MS, CheckProgress
+from stickystats.site.commit.sources.drift import CheckProgress
+from stickystats.site.commit.sources.probes import POLL_INTERVAL_MS
 from stickystats.site.server.methods import CheckSources, register_method
 from stickystats.site.server.replica import SiteReplica
 from stickystats.store.source_files import SourceMonitor, VerifiedFiles
@@ -26,8 +27,7 @@ from stickystats.store.source_files import SourceMonitor, VerifiedFiles
 # Saves a restarted replica the hash of every source, which releases would wait for.
 VERIFIED_FILES_NAME = "verified-sources.v1"
 AUDIT_INTERVAL_S = 5.0
-HASH_POLL_INTERVAL_S = PROMPT_CHECK_MS / 4000
-POLL_TIMEOUT_S = 1.0  # After this long without progress, a check is "pending".
+STALL_TIMEOUT_S = 1.0  # After this long without progress, a check is "stalled".
 MAX_POLLED_CHECKS = 16
 ABANDONED_CHECK_TIMEOUT_S = 30.0  # Since the latest poll.
 
@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 class _Request(NamedTuple):
     future: asyncio.Future[SourceReport]
     is_for_vote: bool
+    start_time_s: float
 
 
 class _SourceCheck:
@@ -50,44 +51,44 @@ class _SourceCheck:
         self.monitor = SourceMonitor(sources, verified_files, self._record_hash_progress)
         self._loop = asyncio.get_running_loop()
         self._hashed_at_s = -math.inf
-        self._has_written_file = False  # In the current pass.
         self._polled_at_s = -math.inf
-        self._futures: dict[bytes, asyncio.Future[SourceReport]] = {}  # By check id.
+        self._polled_requests: dict[bytes, _Request] = {}  # By check id.
+        # By check id, the latest only. The leader may discard one route's answer, and poll again.
+        self._vote_reports: dict[bytes, SourceReport] = {}
         self._requests: SimpleQueue[_Request | None] = SimpleQueue()
         threading.Thread(target=self._run_passes, name="sources", daemon=True).start()
 
     async def poll_check(self, check_id: bytes, is_for_vote: bool) -> CheckProgress:
-        if (future := self._futures.pop(check_id, None)) is None:
-            future = self._loop.create_future()
-            self._requests.put(_Request(future, is_for_vote))
-        self._futures[check_id], self._polled_at_s = future, time.monotonic()
-        is_hashing = False
-        # Counting intervals keeps a pause of this process from ending the wait.
-        for _ in range(round(POLL_TIMEOUT_S / HASH_POLL_INTERVAL_S)):
-            await asyncio.wait([future], timeout=HASH_POLL_INTERVAL_S)
-            if future.done():
-                self._futures.pop(check_id, None)
-                return future.result()
-            # Without a prompt answer, the leader would stop waiting for a file that was written.
-            if is_hashing := time.monotonic() - self._hashed_at_s < POLL_TIMEOUT_S:
-                break
-        if len(self._futures) > MAX_POLLED_CHECKS:
-            del self._futures[next(iter(self._futures))]
-        if not is_hashing:
-            return "pending"
-        return "hashing" if self._has_written_file else "rehashing"
+        """Return within `POLL_INTERVAL_MS`, since the leader skips a host that does not answer."""
+        if check_id in self._vote_reports:
+            return self._vote_reports[check_id]
+        self._polled_at_s = start_time_s = time.monotonic()
+        if (request := self._polled_requests.pop(check_id, None)) is None:
+            request = _Request(self._loop.create_future(), is_for_vote, start_time_s)
+            self._requests.put(request)
+        self._polled_requests[check_id] = request
+        await asyncio.wait([request.future], timeout=POLL_INTERVAL_MS / 1000)
+        if request.future.done():
+            self._polled_requests.pop(check_id, None)
+            if is_for_vote:
+                self._vote_reports = {check_id: request.future.result()}
+            return request.future.result()
+        if len(self._polled_requests) > MAX_POLLED_CHECKS:
+            del self._polled_requests[next(iter(self._polled_requests))]
+        # Comparing with the start of this poll gives the pass time to resume after a process pause.
+        idle_duration_s = start_time_s - max(self._hashed_at_s, request.start_time_s)
+        return "running" if idle_duration_s < STALL_TIMEOUT_S else "stalled"
 
     def is_awaited(self) -> bool:
         """Return whether a caller has yet to receive its result, and is still polling."""
         idle_duration_s = time.monotonic() - self._polled_at_s
-        return bool(self._futures) and idle_duration_s < ABANDONED_CHECK_TIMEOUT_S
+        return bool(self._polled_requests) and idle_duration_s < ABANDONED_CHECK_TIMEOUT_S
 
     def close(self) -> None:
         """End the thread, once it has answered the earlier requests."""
         self._requests.put(None)
 
-    def _record_hash_progress(self, is_written: bool) -> None:
-        self._has_written_file |= is_written
+    def _record_hash_progress(self) -> None:
         self._hashed_at_s = time.monotonic()
 
     def _run_passes(self) -> None:
@@ -104,7 +105,6 @@ class _SourceCheck:
             callbacks = [partial(request.future.set_result, report) for request in requests]
         except Exception as error:
             callbacks = [partial(request.future.set_exception, error) for request in requests]
-        self._hashed_at_s, self._has_written_file = -math.inf, False
         with suppress(RuntimeError):  # The event loop has closed.
             for callback in callbacks:
                 self._loop.call_soon_threadsafe(callback)
@@ -141,7 +141,9 @@ class SourceChecks:
             verified_files: VerifiedFiles = {}
             for name, dataset in list(self._replica.machine.state.datasets.items()):
                 check = self._get_check(name, dataset.sources)
-                if isinstance(await check.poll_check(check_id, False), SourceReport):
+                while (result := await check.poll_check(check_id, False)) == "running":
+                    pass
+                if isinstance(result, SourceReport):
                     verified_files |= await asyncio.to_thread(check.monitor.audit_files)
             if verified_files and verified_files != self._verified_files:
                 self._verified_files = verified_files

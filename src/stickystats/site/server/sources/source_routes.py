@@ -1,7 +1,7 @@
 """Carries a check of the sources to another host: directly, or through a third replica.
 
-A leader keeps its quorum without its link to the sources' only holder. Its votes would then wait
-for as long as that link is cut.
+A leader keeps its quorum without its link to a holder of the sources. That holder is not down, so
+it must still be checked.
 """
 
 import asyncio
@@ -9,9 +9,10 @@ from collections.abc import Mapping
 from contextlib import suppress
 
 from stickystats.protocol.source_report import SourceReport
-from stickystats.runtime.net.rpc import RpcError
+from stickystats.runtime.net.rpc import RpcError, RpcUnavailable
 from stickystats.runtime.net.transport import Transport
 from stickystats.site.commit.sources.drift import CheckResult
+from stickystats.site.commit.sources.probes import SILENCE_TIMEOUT_MS
 from stickystats.site.server.methods import (
     Channel,
     CheckSources,
@@ -21,11 +22,11 @@ from stickystats.site.server.methods import (
 )
 
 CHECK_TIMEOUT_S = 2.0
-FORWARDING_DELAY_S = 0.25  # After the direct call has started.
+FALLBACK_DELAY_S = SILENCE_TIMEOUT_MS / 2000  # From the call on the first route to the others.
 
 
 class ForwardSourceCheck(Request[CheckResult], frozen=True):
-    """Send `request` to the replicas on the host of `replica`, and return the result."""
+    """Send `request` to `replica`, and return the result."""
 
     replica: str
     request: CheckSources
@@ -36,61 +37,55 @@ class SourceRoutes:
         """`hosts` has every replica's current host, and `peers` a channel to each other one."""
         self._hosts = hosts
         self._peers = peers
-        self._names = list(peers)  # In the order in which they are tried.
-        self._forwarded_hosts: set[str] = set()  # Their latest result was a forwarded one.
+        self._fallback_hosts: set[str] = set()  # Their latest result was not the first route's.
 
     def register_methods(self, transport: Transport) -> None:
         register_method(transport, ForwardSourceCheck, self._forward_check)
 
     async def call_host(self, host: str, request: CheckSources) -> CheckResult:
-        """Return the first result of any route. Their calls poll one check, by `check_id`."""
-        if not (names := self._list_replicas(host)):
+        """Return the first answer of any replica on `host`, by any route."""
+        if not (names := [name for name in self._peers if self._hosts[name] == host]):
             return "unreachable"  # Its last replica has moved since the check began.
-        direct_call = asyncio.create_task(self._call_directly(host, request))
-        pending = {direct_call}
+        first_call = asyncio.create_task(self._call_replica(names[0], request))
+        pending = {first_call}
         try:
-            if host not in self._forwarded_hosts:
-                await asyncio.wait(pending, timeout=FORWARDING_DELAY_S)
-            if not direct_call.done() or direct_call.result() == "unreachable":
-                forwarded = ForwardSourceCheck(names[0], request)
-                pending.update(
-                    asyncio.create_task(_request_forwarding(channel, forwarded, host))
-                    for name, channel in self._peers.items()
-                    if self._hosts[name] != host
-                )
+            if host not in self._fallback_hosts:
+                await asyncio.wait(pending, timeout=FALLBACK_DELAY_S)
+            if not first_call.done() or first_call.result() == "unreachable":
+                calls = [self._call_replica(name, request) for name in names[1:]]
+                calls += [
+                    _request_forwarding(channel, ForwardSourceCheck(name, request), host)
+                    for forwarder, channel in self._peers.items()
+                    if forwarder not in names
+                    for name in names
+                ]
+                pending.update(map(asyncio.create_task, calls))
             while pending:
                 done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for call in done:
                     if (result := call.result()) != "unreachable":
-                        if call is direct_call:
-                            self._forwarded_hosts.discard(host)
+                        if call is first_call:
+                            self._fallback_hosts.discard(host)
                         else:
-                            self._forwarded_hosts.add(host)
+                            self._fallback_hosts.add(host)
                         return result
             return "unreachable"
         finally:
             for call in pending:
                 call.cancel()
 
-    def _list_replicas(self, host: str) -> list[str]:
-        return [name for name in self._names if self._hosts[name] == host]
-
     async def _forward_check(self, forwarded: ForwardSourceCheck) -> CheckResult:
         if forwarded.replica not in self._peers:
             raise ValueError(f"{forwarded.replica!r} is not a peer of this replica")
-        return await self._call_directly(self._hosts[forwarded.replica], forwarded.request)
+        return await self._call_replica(forwarded.replica, forwarded.request)
 
-    async def _call_directly(self, host: str, request: CheckSources) -> CheckResult:
-        """Any replica on a host answers for it. One that failed is tried last the next time."""
-        for name in self._list_replicas(host):
-            if self._hosts[name] != host:
-                continue  # It has moved during the previous call.
-            try:
-                return await call_method(self._peers[name], request, CHECK_TIMEOUT_S)
-            except RpcError:
-                self._names.remove(name)
-                self._names.append(name)
-        return "unreachable"
+    async def _call_replica(self, name: str, request: CheckSources) -> CheckResult:
+        try:
+            return await call_method(self._peers[name], request, CHECK_TIMEOUT_S)
+        except RpcUnavailable:
+            return "unreachable"
+        except RpcError:
+            return "failed"
 
 
 async def _request_forwarding(

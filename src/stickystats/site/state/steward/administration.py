@@ -22,7 +22,7 @@ from stickystats.site.state import commands
 from stickystats.site.state.audit import AuditTrail
 from stickystats.site.state.drift import unwatch_sources
 from stickystats.site.state.ledger import Ledger
-from stickystats.site.state.model import Dataset, SiteState, Snapshot
+from stickystats.site.state.model import INITIAL_POLICY, Dataset, SiteState, Snapshot
 from stickystats.site.state.recovery.proofs import Proofs
 from stickystats.site.state.recovery.restore import Restoration
 from stickystats.site.state.recovery.settings import (
@@ -220,7 +220,7 @@ class Administration:
         detail = self._pin_roster(
             dataset, commands.PinRoster(name, command.roster, command.is_restored)
         )
-        dataset.has_unaccounted_time = self._state.has_lost_time
+        dataset.policy, dataset.has_unaccounted_time = INITIAL_POLICY, self._state.has_lost_time
         self._state.datasets[name] = dataset
         budget = f"budget {command.unit}={command.total}"
         self._audit.append_steward_event("create_dataset", name, f"{budget}, {detail}")

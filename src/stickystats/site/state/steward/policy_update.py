@@ -44,6 +44,7 @@ def update_policy(
         policy.requires_purpose if command.requires_purpose is None else command.requires_purpose,
         *_update_pooled_setting(dataset, command, get_roster),
         *_update_standing_approval(dataset, command, get_roster),
+        policy.requires_source if command.requires_source is None else command.requires_source,
     )
 
 
@@ -88,6 +89,7 @@ def merge_policies(local: Policy, remote: Policy) -> Policy:
         forbidden_columns=tuple(sorted({*local.forbidden_columns, *remote.forbidden_columns})),
         blocked_analysts=tuple(sorted({*local.blocked_analysts, *remote.blocked_analysts})),
         requires_purpose=local.requires_purpose or remote.requires_purpose,
+        requires_source=local.requires_source or remote.requires_source,
     )
 
 
@@ -96,7 +98,7 @@ def _select_lower_cap(*caps: str | None) -> str | None:
 
 
 def describe_policy(policy: Policy) -> str:
-    """The audit chain hashes this text, so a new setting may appear only when it is set."""
+    """The audit chain hashes this text, so a new setting may appear only without its default."""
     text = (
         f"{'paused' if policy.is_paused else 'not paused'}; "
         f"cap per statistic {policy.statistic_cap or 'none'}; "
@@ -107,6 +109,8 @@ def describe_policy(policy: Policy) -> str:
         text += f"; blocked analysts: {', '.join(policy.blocked_analysts)}"
     if policy.requires_purpose:
         text += "; a purpose is required"
+    if not policy.requires_source:
+        text += "; no source check is required of a host that is down"
     if policy.pooled_roster_id is not None:
         text += (
             f"; pooled output if at most {policy.pooled_max_colluding} sites of roster "
