@@ -63,7 +63,14 @@ expected failure.
 `tests.consensus.history_simulation` forks a group three times under the usual faults, and returns disks of any branch, with
 or without their witnesses. It follows each replica's state through a tree of digests that uses none of the product's ids.
 
-Of 1,900 seeds one failed, because the simulation did not repeat a proposal that a transfer of the leadership had dropped.
+Three of the first 5,900 seeds failed, none by a discarded entry. After these corrections, 2,000 new seeds passed, with
+6,000 forks, 8,353 returned disks and 7,881 resyncs.
+
+| Seed | Cause |
+|---|---|
+| 1345 | The simulation did not repeat a proposal that a transfer of the leadership had dropped. |
+| 11331 | A lost disk had set its files aside after damage. It had no entry to compare, but its required index refused the kept history, and the rebooted group halted without reporting a conflict. That halt remains. The runbook and the simulated operator empty such a disk. |
+| 20513 | The simulation took a lost disk for current, because it followed a leader of its own term for one round trip. |
 
 | Removed check | Seeds of 40 that detect it |
 |---|---|

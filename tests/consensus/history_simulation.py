@@ -125,12 +125,13 @@ class HistorySimulation(simulation.Simulation):
         """Return the replicas that may lack an entry which they acknowledged in this branch."""
         cluster = self.cluster
         if leader := cluster.get_leader():
-            term = cluster.nodes[leader].replica.term
-            cluster.foreign_names -= {
+            raft = cluster.nodes[leader].raft
+            cluster.foreign_names -= {leader} | {
                 name
-                for name, node in cluster.nodes.items()
-                if node.replica and node.replica.is_trusted and node.replica.leader_name == leader
-                if node.replica.machine.applied_term == term
+                for name, progress in raft.leader.progress.items()
+                if (replica := cluster.nodes[name].replica)
+                and replica.raft.boot.nonce == progress.nonce
+                and progress.trusted_match_index >= raft.leader.first_index
             }
         return super()._list_outdated_names() | cluster.foreign_names
 
@@ -192,6 +193,11 @@ class HistorySimulation(simulation.Simulation):
                 self.statistics["resyncs"] += 1
                 self.statistics["resyncs without a leader"] += not cluster.get_leader()
                 cluster.resync(name)
+        for name in sorted(cluster.foreign_names) if not self._is_faulty else ():
+            replica = cluster.nodes[name].replica
+            if replica and replica.raft.required_index and not replica.raft.log.last_index:
+                self.statistics["damaged lost disks"] += 1  # It has no entry left to compare.
+                cluster.restart(name, Files())
         cluster.schedule(OPERATOR_INTERVAL_MS, self._resync_stopped_replicas)
 
 
