@@ -79,7 +79,7 @@ EXPECTED_COVERAGE = {
     "request withdrawn by an epoch",
     "request shared an attempt",
     "request waiting",
-    "source host suspended",
+    "source replaced by export",
     "state transfer",
     "store erased",
     "store fetched",
