@@ -460,7 +460,7 @@ def test_bypassed_replica_stops_although_it_is_trusted():
     cluster.run_for(2000)
     assert cluster.nodes["a"].replica.is_trusted
     leader = cluster.nodes[cluster.get_leader()].replica
-    cluster.call(leader.raft.name, lambda replica: replica.request_probes())
+    cluster.call(leader.raft.name, lambda replica: replica.selection.probes.keep_active(1000))
     cluster.run_for(200)
     assert leader.is_replica_slow("a")
     assert not leader.selection.probes.links["a"].report.is_eligible
