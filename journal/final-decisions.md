@@ -64,9 +64,32 @@ commit after it had reported to a restored coordinator. The query now only makes
 each earlier entry: committed, or prepared and to be asked about. The site logs that size with each acknowledged position, and a restore reads only the rest.
 The cursor is void after a rollback of the coordinator, which reuses the numbers.
 
+## What the tests of others found
+
+The simulator's model, the real-process tests and the recovery tests were each ported by somebody who had not written the rule.
+
+| Finding | Cause | Change |
+|---|---|---|
+| After a rollback of both sides, a site with a total of 8 that had spent 5 had nothing left. | The sweep charged its account for the decisions that the other sites reported, and `site account --spent 5` lowered its total too. I had assumed that charging too much is always safe. | A decision that such a site does not report charges only its reporters. The site's view has the rollback id of its lost time. |
+| A restore omitted a decided release (1 of 5,500 seeds). | The cursor's premise fails if the site lost a vote unnoticed, and the coordinator then recovers that decision from the others. | A site with lost time reads the whole catalogue. |
+| 100 copies of an acknowledgement logged 100 entries. | Each message proposed its outcomes. | They are collected, and proposed once per flush. |
+| A `Publish` of an undecided attempt failed an assertion, on every replica. | No leader proposes one, so I had asserted it. But a state machine must not stop for any entry. | It is logged as an error and ignored. |
+| The 409 named no release, and the 503 no site. | | Both do. |
+
+The first finding had another fix, which the design intends: the site's restore waits for the gate and then charges those decisions itself, so that
+its steward states only what no site knows. That needs a stopped site to answer the repair, which still infers the registry from serving sites.
+
+A drop's `request` is absent in one case that a successor used to cover: an older pin, and a later vocabulary that only the dropped site had published. The
+remaining sites' network snapshot then has the later version. An explicit schema version in the pin will close that.
+
+## Size
+
+Outside `migrations`, `coordinator` went from 24,677 to 21,900 lines, and `site` from 10,549 to 10,300. Those figures include the move of the older rules.
+
 ## What is not built yet
 
 - The record has `contexts` in place of a schema version and a site count, because the repair still infers schemas by digest.
 - A stopped site lists no decisions, so a site's restore does not wait for the coordinator's gate. If both are rolled back, the site can lack a
-  decision that the others report. That release is charged, and its analyst must send it again.
+  decision that the others report. That release must be sent again.
 - Entries are still dispatched in four places, and the recovery state is still separate fields.
+- A submission's `ValueError` still becomes `invalid_request`.

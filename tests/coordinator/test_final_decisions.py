@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.coordinator.commit.links import SILENCE_TIMEOUT_MS
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import RefusedRelease
 from stickystats.privacy.amounts import format_amount
@@ -99,6 +100,22 @@ def test_drop_closes_a_decided_release_until_the_site_connects(network, first_do
     assert not network.machine.state.awaited_documents
     network.assert_charged_everywhere("0.1")
     assert (network.get_quota("ada"), network.get_quota("bob")) == (("0.1", "0"), ("0", "0"))
+
+
+def test_wait_for_a_dropped_site_visits_no_other_site(network, monkeypatch):
+    network.send_request("ada", FIRST, messages.Commit)
+    network.drop_last_site()
+    network.exchange_messages(SILENCE_TIMEOUT_MS, LAST_SITE)
+    network.wait_until_idle(LAST_SITE)
+    collector, tested_sites = network.application.repairs.documents, set()
+    is_absent = collector._is_site_absent
+    monkeypatch.setattr(
+        collector,
+        "_is_site_absent",
+        lambda site, now_ms: tested_sites.add(site) or is_absent(site, now_ms),
+    )
+    network.wait_until_idle(LAST_SITE)
+    assert tested_sites == {LAST_SITE}
 
 
 def test_dropped_site_refunds_an_undecided_attempt_once_it_asks(network):

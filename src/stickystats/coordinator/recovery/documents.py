@@ -65,6 +65,7 @@ class DocumentCollector:
         self._retry_delay_ms = self._retry_ms = 0.0
         self._timeout_causes: dict[tuple[str, str], str] = {}  # In this run, by site and dataset.
         self._repeats_votes = True
+        self._absent_sites: dict[bytes, str] = {}  # By roster id: one that was absent last time.
         self._catalogue_size = 0  # When the latest run started.
         self.run: RepairRun | None = None
         self.finished_run: RepairRun | None = None
@@ -98,20 +99,24 @@ class DocumentCollector:
 
     def list_absent_sites(self, roster_id: bytes, now_ms: float) -> list[str]:
         sites = self._archive.get_roster(roster_id).site_names
-        suspended_sites, get_link = (
-            self._state.select_suspended_sites(sites),
-            self._services.get_link,
-        )
-        return [
-            site for site in sites if site in suspended_sites or not get_link(site).is_up(now_ms)
-        ]
+        return [site for site in sites if self._is_site_absent(site, now_ms)]
+
+    def _is_site_absent(self, site: str, now_ms: float) -> bool:
+        is_up = self._services.get_link(site).is_up(now_ms)
+        return not is_up or bool(self._state.select_suspended_sites([site]))
+
+    def _is_roster_ready(self, roster_id: bytes, now_ms: float) -> bool:
+        """A dropped site can stay away permanently, so a tick tests only that one."""
+        if (site := self._absent_sites.get(roster_id)) and self._is_site_absent(site, now_ms):
+            return False
+        sites = self.list_absent_sites(roster_id, now_ms)
+        self._absent_sites[roster_id] = min(sites, default="")
+        return not sites
 
     def _start_run(self, now_ms: float) -> None:
         state, scan = self._state, self._archive.scan_awaited_documents
-        ready_ids = [
-            key for key in state.awaited_documents if not self.list_absent_sites(key, now_ms)
-        ]
-        event_count = sum(site.event_number for site in state.sites.values())
+        ready_ids = [key for key in state.awaited_documents if self._is_roster_ready(key, now_ms)]
+        event_count = sum(site.event_number for site in state.sites.values()) if ready_ids else 0
         conditions = (ready_ids, event_count)
         has_new_release = any(next(scan(key, self._catalogue_size), None) for key in ready_ids)
         self._repeats_votes = conditions != self._conditions
