@@ -110,6 +110,18 @@ class RestorableCoordinator(HonestCoordinator):
         self.approve_offers()
         assert self.machine.archive.get_roster(self.dataset.roster_id).site_names == list(sites)
 
+    def drop_site(self, dropped_site):
+        """Activate the roster without `dropped_site`, which is disconnected meanwhile."""
+        members = self.machine.archive.get_roster(self.dataset.roster_id).site_names
+        sites = [name for name in members if name != dropped_site]
+        self.submit(commands.ProposeRoster(DATASET, tuple(sites)))
+        self.settle_messages(dropped_site)
+        for name in sites:
+            for approval in self.list_approvals(name):
+                self.sites[name].submit(approval.create_command(None))
+        self.settle_messages(dropped_site)
+        assert self.machine.archive.get_roster(self.dataset.roster_id).site_names == sites
+
     def request_release(self, query, dataset=DATASET):
         """Return the id of the release, which has ended."""
         network_id = self.machine.state.datasets[dataset].network_snapshot_id
@@ -120,6 +132,17 @@ class RestorableCoordinator(HonestCoordinator):
     def read_document(self, release_id):
         release = self.machine.get_release(release_id)
         return self.machine.archive.get_document(release) if isinstance(release, Saved) else None
+
+    def count_documents(self):
+        numbers = range(self.machine.state.catalogue_size)
+        return sum(bool(self.machine.archive.get_catalogue_entry(it).release_id) for it in numbers)
+
+    def get_unpublished_refusal(self, release_id):
+        """Return the code of the answer for an unpublished release, which must be charged."""
+        release = self.machine.get_visible_release(release_id)
+        refusal = self.machine.admission.unpublished.get_refusal(release)
+        assert refusal.is_charged
+        return refusal.code
 
     def query_history(self, site, section, cursor=0, silent_site=None):
         pages = []
@@ -149,3 +172,8 @@ class RestorableCoordinator(HonestCoordinator):
             for name, dataset in self.machine.state.datasets.items()
             for site, account in dataset.accounts.items()
         }
+
+    def assert_charged_everywhere(self, amount):
+        """Assert that both ledgers of every site have charged `amount`, and reserve nothing."""
+        assert {site.get_account() for site in self.sites.values()} == {(amount, "0")}
+        assert self.get_coordinator_accounts() == self.get_site_accounts()

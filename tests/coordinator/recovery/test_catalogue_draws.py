@@ -37,7 +37,8 @@ def test_lost_draws_are_listed_across_pages_snapshots_and_rosters(coordinator):
     for site, expected_counts in {"site-a": (3, 3), "site-b": (4, 0), "site-c": (2, 0)}.items():
         agreed_count, draws = list_differences(coordinator, site, True)
         assert (agreed_count, len(draws)) == expected_counts
-        assert (agreed_count, draws) == list_differences(coordinator, site, False)
+        # With definitions, it counts no agreement before the site's `catalogue_cursor`.
+        assert draws == list_differences(coordinator, site, False)[1]
 
 
 def test_sites_share_one_read_of_the_catalogue(coordinator, monkeypatch):

@@ -35,17 +35,17 @@ def test_repaired_charges_do_not_add_to_an_outdated_reservation(coordinator, is_
         finish_repair(coordinator)
         assert coordinator.read_document(release_id)
     finish_repair(coordinator, ABSENT_SITE)
-    assert get_quota(coordinator) == ("0.1", "0")
+    assert not coordinator.dataset.is_open and get_quota(coordinator) == ("0", "0.1")
     finish_repair(coordinator)
     assert get_quota(coordinator) == ("0.1", "0")
     assert coordinator.read_document(release_id)
 
 
-def test_decided_request_holds_its_quota_once_the_dataset_opens(coordinator):
+def test_decided_request_is_charged_once_through_an_epoch(coordinator):
     with coordinator.withhold_calls(Commit, *coordinator.sites):
         release_id = request_as(coordinator, "ada", FIRST)
         coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
         finish_repair(coordinator)
-        assert coordinator.dataset.is_open and get_quota(coordinator) == ("0", "0.1")
+        assert coordinator.dataset.is_open and get_quota(coordinator) == ("0.1", "0")
     finish_repair(coordinator)
     assert coordinator.read_document(release_id) and get_quota(coordinator) == ("0.1", "0")

@@ -9,15 +9,14 @@ from stickystats.consensus.recovery import OVERRIDE_TERM_INCREMENT
 from stickystats.coordinator.recovery.epoch import EPOCH_REFUSAL
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
-from stickystats.coordinator.state.archive import Redirect
 from stickystats.protocol import messages
-from stickystats.protocol.messages import Commit, Decision, Prepare
+from stickystats.protocol.messages import Commit, DecisionRecord, Prepare, Restriction
 from stickystats.site.state import commands as site_commands
-from stickystats.site.state.audit import decode_audit_event
 from tests.simulation.direct import SITE_NAMES, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.coordinator_log import CoordinatorLog
 from tests.support.frozen_log import FrozenLog
+from tests.support.repair import finish_repair, get_quota_charges
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import roll_back_site, save_site
 
@@ -42,12 +41,7 @@ def assert_aborted_at_no_cost(coordinator, release_id):
 
 
 def drop_last_site(coordinator):
-    coordinator.submit(commands.ProposeRoster(DATASET, tuple(OTHER_SITES)))
-    coordinator.settle_messages(LAST_SITE)
-    for name in OTHER_SITES:
-        for approval in coordinator.list_approvals(name):
-            coordinator.sites[name].submit(approval.create_command(None))
-    coordinator.settle_messages(LAST_SITE)
+    coordinator.drop_site(LAST_SITE)
 
 
 def create_status(site):
@@ -208,7 +202,7 @@ class TestOutcomes:
         ("is_decision_logged", "committed_count"),
         [(True, 0), (True, 1), (False, 1), (False, 2)],
     )
-    def test_decided_or_proved_attempt_is_finished(
+    def test_logged_or_reported_decision_is_published(
         self, coordinator, is_restore, is_decision_logged, committed_count
     ):
         release_id = coordinator.submit(REQUEST).release_id
@@ -218,47 +212,60 @@ class TestOutcomes:
             disks = coordinator.copy_disks() if is_decision_logged else disks
             coordinator.publish_snapshot(LAST_SITE, "next", retire_previous=True)
         coordinator.boot_from_disks(disks, is_restore)
+        finish_repair(coordinator)
         assert coordinator.machine.state.epoch == 1 and coordinator.read_document(release_id)
         [(charged, reserved)] = set(coordinator.get_site_accounts().values())
         assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
         account = coordinator.machine.admission.ledger.quotas.get_account("ada", DATASET)
         assert (account.charged, account.reserved, reserved) == (charged, 0, 0)
 
-    @pytest.mark.parametrize("is_other_attempts", [False, True])
-    def test_forged_proof_finishes_no_attempt(self, coordinator, is_other_attempts):
+    @pytest.mark.parametrize("has_other_signature", [False, True])
+    def test_forged_decision_finishes_no_attempt(self, coordinator, has_other_signature):
         site = coordinator.sites[OTHER_SITES[0]]
-        coordinator.request_release(PROBE_QUERIES[1])
-        *_, (_, _, encoded) = site.application.machine.audit.scan()
-        decision = decode_audit_event(encoded).decision if is_other_attempts else Decision("ada")
+        other_id = coordinator.request_release(PROBE_QUERIES[1])
+        decision = site.application.machine.ledger.find_commit(other_id).decision
         with coordinator.withhold_calls(Prepare, LAST_SITE):
             release_id = coordinator.apply_command(REQUEST).release_id
-        proofs = {coordinator.machine.state.last_attempt: decision}
-        site.application.reporter._find_commit_proofs = lambda machine: proofs
+        attempt = coordinator.machine.state.last_attempt
+        signature = decision.signature if has_other_signature else b""
+        decision = replace(
+            decision, attempt=attempt, release_id=release_id, payer="ada", signature=signature
+        )
+        site.send_calls(Commit(DATASET, (attempt,), decisions={attempt: decision}))
         coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)
+        finish_repair(coordinator)
         assert coordinator.machine.get_release(release_id).refusal == EPOCH_REFUSAL
+        accounts = [item.get_account() for item in coordinator.sites.values()]
+        assert accounts == [("0.2", "0"), ("0.1", "0"), ("0.1", "0")]
+        assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+        assert get_quota_charges(coordinator, "ada") == ["0"]
 
-    def test_proved_attempt_gets_a_successor_at_a_drop(self, coordinator):
+    def test_reported_decision_is_unpublished_until_its_dropped_site_connects(self, coordinator):
         release_id = coordinator.submit(REQUEST).release_id
         disks = coordinator.copy_disks()
         with coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
             coordinator.settle_messages()
         coordinator.boot_from_disks(disks, True, LAST_SITE, is_cold_start=False)
         drop_last_site(coordinator)
-        redirect = coordinator.machine.get_release(release_id)
-        assert isinstance(redirect, Redirect) and coordinator.read_document(redirect.release_id)
+        assert coordinator.get_unpublished_refusal(release_id) == "unavailable"
+        finish_repair(coordinator)
+        assert coordinator.read_document(release_id)
+        coordinator.assert_charged_everywhere("0.1")
+        assert get_quota_charges(coordinator, "ada") == ["0.1"]
 
-    def test_decided_attempt_that_a_lost_drop_closed_redirects_to_its_successor(self, coordinator):
+    def test_decided_attempt_that_a_lost_drop_closed_is_published(self, coordinator):
         with coordinator.withhold_calls(Commit, LAST_SITE):
             release_id = coordinator.apply_command(REQUEST).release_id
             disks = coordinator.copy_disks()
             drop_last_site(coordinator)
         assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[1]))
         coordinator.boot_from_disks(disks)
-        coordinator.settle_messages()
-        assert coordinator.read_document(coordinator.machine.get_release(release_id).release_id)
+        finish_repair(coordinator)
+        assert coordinator.read_document(release_id)
+        assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
         assert not any(reserved for _, reserved in coordinator.get_coordinator_accounts().values())
 
-    def test_site_refunds_a_lost_attempt_before_the_dataset_opens(self, coordinator):
+    def test_site_refunds_a_lost_attempt_only_once_the_dataset_opens(self, coordinator):
         with coordinator.withhold_calls(Prepare, LAST_SITE):
             coordinator.apply_command(REQUEST)  # Holds the floor below the lost attempt.
             disks = coordinator.copy_disks()
@@ -266,7 +273,9 @@ class TestOutcomes:
         site = coordinator.sites[OTHER_SITES[0]]
         assert site.get_account() == ("0", "0.2")
         coordinator.boot_from_disks(disks, silent_site=LAST_SITE)
-        assert site.get_account() == ("0", "0.1")
+        assert site.get_account() == ("0", "0.2")  # The silent site can have a decision.
+        finish_repair(coordinator)
+        coordinator.assert_charged_everywhere("0")
 
     def test_pooled_retry_keeps_its_snapshot_after_a_change_of_t(self):
         log = CoordinatorLog()
@@ -282,8 +291,10 @@ class TestOutcomes:
         )
 
     def test_large_decision_does_not_grow_a_sites_checkpoint(self):
-        site, decision = HonestSite(LAST_SITE), Decision("ada", supersedes=(2**40,) * 100_000)
-        site.send_calls(create_prepare(1, PROBE_QUERIES[:1]))
+        site, prepare = HonestSite(LAST_SITE), create_prepare(1, PROBE_QUERIES[:1])
+        restrictions = (Restriction(("site-x",), (bytes(32),) * 10),) * 1000
+        decision = DecisionRecord(0, 1, 1, prepare.release_id, bytes(32), restrictions, "ada")
+        site.send_calls(prepare)
         site.send_calls(Commit(DATASET, (1,), decisions={1: decision}))
         assert site.get_account() == ("0.1", "0") and len(site.application.serialize()) < 100_000
 
@@ -339,6 +350,7 @@ def test_no_entry_withdraws_more_than_one_step_of_a_backlog():
         log.admit_names([str(index)])
     log.submit_command(commands.ConfirmSites((), b"override"))
     log.confirm_epoch()
+    log.apply_entry(commands.ContinueSweeps())
     withdrawn = [request for request in log.requests.values() if request.withdrawal]
     assert len(withdrawn) == SWEEP_STEP_REQUESTS and not log.dataset.is_open
     log.finish_sweeps()
@@ -349,8 +361,7 @@ def test_no_entry_withdraws_more_than_one_step_of_a_backlog():
 def test_upgrade_from_0_6_0_with_pending_requests(phase):
     log = FrozenLog(rules_version=1)
     decided, undecided = (log.requests[log.admit_names([name]).release_id] for name in "ab")
-    votes = ((decided.release_id, decided.attempt, b"signatures"),)
-    log.apply_entry(commands.RecordVotes(b"call", 1, {}, votes))
+    log.decide_release(decided.release_id)
     is_rollback = phase in ("unreported", "reported")
     if phase == "reboot":
         log.apply_entry(commands.RecordColdStart(b"id"))

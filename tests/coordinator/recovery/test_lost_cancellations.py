@@ -3,10 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.recovery.repair.entries import DENIED_COMMIT_REFUSAL
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.admission.refusals import select_refusal
-from stickystats.coordinator.state.archive import is_outcome_unknown
 from stickystats.protocol.messages import Abort, Commit, Prepare
 from tests.coordinator.recovery.test_gate import ABSENT_SITE, FIRST, SECOND, add_pending_request
 from tests.simulation.direct import SITE_NAMES
@@ -44,17 +42,18 @@ def cancel_release(coordinator, analyst, release_id):
         coordinator.apply_command(commands.CancelRelease(analyst, release_id))
 
 
+def assert_cancellation_refused(coordinator, release_id):
+    refusal = coordinator.submit(commands.CancelRelease("ada", release_id)).refusal
+    assert refusal.code == "already_decided"
+
+
 def get_refusal_code(coordinator, release_id, analyst):
     return select_refusal(coordinator.machine.get_release(release_id), analyst, False).code
 
 
 def repair_and_drop_absent_site(coordinator):
     finish_repair(coordinator, ABSENT_SITE)
-    coordinator.submit(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
-    coordinator.settle_messages(ABSENT_SITE)
-    for name in SITE_NAMES[:2]:
-        [approval] = coordinator.list_approvals(name)
-        coordinator.sites[name].submit(approval.create_command(None))
+    coordinator.drop_site(ABSENT_SITE)
     finish_repair(coordinator, ABSENT_SITE)
 
 
@@ -131,13 +130,12 @@ def test_earlier_refusal_does_not_hide_a_lost_publication(
     coordinator.machine.admission.gate.check_dataset(DATASET)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
     refusal = coordinator.submit(commands.CancelRelease("ada", release_id)).refusal
-    assert refusal.code == "unavailable" and ABSENT_SITE in refusal.detail
-    assert not refusal.sites  # So a waiting client does not send its request again.
-    assert is_outcome_unknown(coordinator.machine.get_visible_release(release_id))
+    assert refusal.code == "already_decided"
+    assert coordinator.get_unpublished_refusal(release_id) == "unavailable"
     if is_site_removed:
         assert coordinator.submit(commands.RemoveSite(ABSENT_SITE)).refusal is None
         coordinator.machine.admission.gate.check_unknown_release()
-        assert is_outcome_unknown(coordinator.machine.get_visible_release(release_id))
+        assert coordinator.get_unpublished_refusal(release_id) == "roster_changed"
     else:
         finish_repair(coordinator)
         assert document and coordinator.read_document(release_id) == document
@@ -188,18 +186,13 @@ def test_key_that_was_sent_again_stays_bound_while_a_site_is_absent(
     coordinator.publish_snapshot(SITE_NAMES[0], "next")
     outcome = submit_call(coordinator, FIRST)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
-    if absence == "dropped":
-        assert outcome.refusal.code == "snapshot_retired"
-    else:
-        assert outcome.release_id == release_id
+    assert outcome.release_id == release_id
+    assert (coordinator.read_document(release_id) is None) == (absence == "dropped")
 
 
-@pytest.mark.parametrize("is_cancelled_again", [False, True])
 @pytest.mark.parametrize("silent_site", [None, ABSENT_SITE])
 @pytest.mark.parametrize("is_aborted", [False, True])
-def test_key_of_a_denied_commit_is_bound_until_a_later_cancellation(
-    coordinator, is_aborted, silent_site, is_cancelled_again
-):
+def test_key_of_a_partly_committed_request_stays_bound(coordinator, is_aborted, silent_site):
     release_id = add_keyed_request(coordinator, is_aborted)
     disks = coordinator.copy_disks()
     cancel_release(coordinator, "ada", release_id)
@@ -210,10 +203,8 @@ def test_key_of_a_denied_commit_is_bound_until_a_later_cancellation(
     if silent_site:
         repair_and_drop_absent_site(coordinator)
     finish_repair(coordinator)
-    if is_cancelled_again:
-        cancel_release(coordinator, "ada", release_id)
-    refusal = submit_call(coordinator, SECOND).refusal
-    assert (refusal and refusal.code) == (None if is_cancelled_again else "idempotency_conflict")
+    assert_cancellation_refused(coordinator, release_id)
+    assert submit_call(coordinator, SECOND).refusal.code == "idempotency_conflict"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site records idempotency keys")
@@ -241,7 +232,7 @@ def test_key_stays_free_if_the_release_continued_for_another_requester(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no site records idempotency keys")
-def test_key_stays_free_after_the_denied_commit_of_another_analyst(coordinator):
+def test_key_stays_free_after_the_partial_commit_of_another_analyst(coordinator):
     release_id = add_keyed_request(coordinator, is_aborted=False)
     disks = coordinator.copy_disks()
     cancel_release(coordinator, "ada", release_id)
@@ -310,18 +301,16 @@ def cancel_and_commit_partly(coordinator):
 
 @pytest.mark.parametrize("silent_site", [None, ABSENT_SITE])
 @pytest.mark.parametrize("saved_step_count", range(4))
-def test_request_that_was_sent_again_and_partly_committed_is_retryable(
+def test_request_that_was_sent_again_and_partly_committed_is_published(
     coordinator, saved_step_count, silent_site
 ):
     release_id, disks = cancel_and_commit_partly(coordinator)
     coordinator.boot_from_disks(disks[saved_step_count], True, silent_site, is_cold_start=False)
     finish_repair(coordinator, silent_site)
     finish_repair(coordinator)
-    release = coordinator.machine.get_release(release_id)
-    assert not is_outcome_unknown(release)
-    assert select_refusal(release, "ada", False) == DENIED_COMMIT_REFUSAL
-    assert get_quota_charges(coordinator, "ada") == ["0.1"]
-    assert coordinator.read_document(submit_call(coordinator, FIRST).release_id)
+    assert coordinator.read_document(release_id)
+    assert submit_call(coordinator, FIRST).release_id == release_id
+    coordinator.assert_charged_everywhere("0.1")
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
 
 
@@ -335,22 +324,22 @@ def test_key_of_a_partly_committed_request_keeps_its_snapshot(coordinator):
 
 
 @pytest.mark.parametrize("saved_step_count", range(4))
-def test_denied_commit_does_not_undo_a_later_cancellation(coordinator, saved_step_count):
+def test_recovered_cancellation_never_undoes_a_later_decision(coordinator, saved_step_count):
     release_id, disks = cancel_and_commit_partly(coordinator)
-    coordinator.boot_from_disks(disks[saved_step_count], is_restore=True)
-    finish_repair(coordinator)
-    cancel_release(coordinator, "ada", release_id)
-    request_repair(coordinator)
-    assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
-    for silent_site in (None, ABSENT_SITE):
+    documents = set()
+    for silent_site in (None, None, ABSENT_SITE):
         coordinator.boot_from_disks(disks[saved_step_count], True, silent_site)
         finish_repair(coordinator, silent_site)
         finish_repair(coordinator)
-        assert not is_outcome_unknown(coordinator.machine.get_release(release_id))
-        assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+        assert_cancellation_refused(coordinator, release_id)
+        assert request_repair(coordinator).problems == ()
+        documents.add(coordinator.read_document(release_id))
+        coordinator.assert_charged_everywhere("0.1")
+        assert get_quota_charges(coordinator, "ada") == ["0.1"]
+    assert len(documents) == 1 and all(documents)
 
 
-def test_denied_commit_of_another_payer_keeps_the_cancellation(coordinator):
+def test_partial_commit_of_another_payer_costs_the_canceller_nothing(coordinator):
     release_id = add_pending_request(coordinator, "ada")
     with coordinator.roll_back_on_exit():
         cancel_release(coordinator, "ada", release_id)
@@ -358,13 +347,12 @@ def test_denied_commit_of_another_payer_keeps_the_cancellation(coordinator):
         with coordinator.withhold_calls(Commit, ABSENT_SITE):
             request_as(coordinator, "ben", FIRST)
     finish_repair(coordinator)
-    assert get_refusal_code(coordinator, release_id, "ada") == "cancelled"
+    assert coordinator.read_document(release_id)
     assert get_quota_charges(coordinator, "ada", "ben") == ["0", "0.1"]
-    assert get_refusal_code(coordinator, release_id, "ben") == "unavailable"
+    coordinator.assert_charged_everywhere("0.1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repair reads both reports")
-def test_denial_has_an_outcome_if_the_committing_sites_are_down(coordinator):
+def test_partial_commit_is_published_although_the_sites_report_in_turn(coordinator):
     release_id, disks = cancel_and_commit_partly(coordinator)
     coordinator.boot_from_disks(disks[1], True, ABSENT_SITE, is_cold_start=False)
     finish_repair(coordinator, ABSENT_SITE)
@@ -372,4 +360,5 @@ def test_denial_has_an_outcome_if_the_committing_sites_are_down(coordinator):
     finish_repair(coordinator)
     coordinator.sites |= committing_sites
     finish_repair(coordinator)
-    assert not is_outcome_unknown(coordinator.machine.get_release(release_id))
+    assert coordinator.read_document(release_id)
+    coordinator.assert_charged_everywhere("0.1")

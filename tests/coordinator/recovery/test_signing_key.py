@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from stickystats.cluster.network import init_network
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Decision, LogPosition
+from stickystats.protocol.messages import DecisionRecord, LogPosition, StoredDecision
 from stickystats.runtime.genesis import read_genesis
 from tests.coordinator.recovery.test_epoch import LAST_SITE, create_status
 from tests.simulation import fixtures
@@ -40,8 +40,9 @@ def test_new_network_has_a_secret_that_the_token_does_not_determine(tmp_path):
     signer = Signer(genesis)
     assert signer.is_position_authentic(Signer(genesis).sign_position(LOST_POSITION))
     assert not signer.is_position_authentic(forger.sign_position(LOST_POSITION))
-    decision = forger.sign_decision(1, bytes(32), Decision("ada"))
-    assert not signer.is_decision_authentic(1, bytes(32), decision)
+    decision = DecisionRecord(0, 1, 1, bytes(32), bytes(32), (), "ada")
+    assert signer.is_decision_authentic(Signer(genesis).sign_decision(decision))
+    assert not signer.is_decision_authentic(forger.sign_decision(decision))
 
 
 @pytest.mark.xfail(strict=True, reason="See journal/signing-key.md")
@@ -56,8 +57,10 @@ def test_token_starts_no_epoch_in_an_upgraded_network(coordinator):
 def test_upgraded_network_accepts_the_signatures_of_version_7(coordinator):
     signer, old_signer = coordinator.application.signer, create_token_signer()
     assert signer.is_position_authentic(old_signer.sign_position(LOST_POSITION))
-    decision = old_signer.sign_decision(1, bytes(32), Decision("ada"))
-    assert signer.is_decision_authentic(1, bytes(32), decision)
+    signature = old_signer._sign_fields("decision", 1, bytes(32), "ada", (), (), ())
+    decision = StoredDecision("ada", signature=signature)
+    assert signer.is_stored_decision_authentic(1, bytes(32), decision)
+    assert not signer.is_stored_decision_authentic(2, bytes(32), decision)
 
 
 def test_rollback_between_two_histories_of_an_upgraded_network_is_repaired(coordinator):

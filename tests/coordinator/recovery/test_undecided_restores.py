@@ -34,19 +34,17 @@ def test_lost_vote_on_an_undecided_attempt_is_repeated_or_free(is_attempt_lost):
 
 @pytest.mark.parametrize(("body_type", "expected_charge"), [(Prepare, "0"), (Commit, "0.1")])
 def test_restored_and_dropped_last_site_pays_only_for_a_decision(body_type, expected_charge):
-    """The charge is a stated limit: nobody knows any longer whether the site had committed."""
     coordinator = RestorableCoordinator()
     coordinator.change_roster(RESTORED_SITE)
     site = coordinator.sites[RESTORED_SITE]
     backup = save_site(site)
     coordinator.publish_snapshot(RESTORED_SITE, "s0")
     with coordinator.withhold_calls(body_type, RESTORED_SITE):
-        release_id = coordinator.request_release(PROBE_QUERIES[0])
+        coordinator.request_release(PROBE_QUERIES[0])
         roll_back_site(site, backup)
         coordinator.apply_command(commands.ProposeRoster(DATASET, (OTHER_SITE,)))
         coordinator.approve_offers(OTHER_SITE)
-        if roster_id := coordinator.dataset.proposed_roster_id:
-            coordinator.apply_command(commands.AbandonReleases(DATASET, roster_id, (release_id,)))
+        assert coordinator.dataset.proposed_roster_id is None
     restore_site(coordinator, site)
     assert site.get_account() == (expected_charge, "0")
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()

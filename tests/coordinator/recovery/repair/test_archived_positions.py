@@ -7,7 +7,7 @@ import pytest
 from stickystats.coordinator.recovery.repair.commits import CommitReader
 from stickystats.protocol import repair_messages
 from stickystats.site.commit.repair_queries import HistoryReader
-from tests.coordinator.recovery.test_dropped_doubts import DROPPED_SITE, drop_site
+from tests.coordinator.recovery.test_dropped_sites import DROPPED_SITE
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, WORKLOAD_QUERIES, create_admit_command
 from tests.support.repair import (
@@ -90,7 +90,7 @@ def test_returning_site_completes_a_release_before_the_others_positions(
     with coordinator.roll_back_on_exit(silent_site=DROPPED_SITE):
         documents = publish_queries(coordinator, [10])
     finish_repair(coordinator, DROPPED_SITE)
-    drop_site(coordinator)
+    coordinator.drop_site(DROPPED_SITE)
     documents |= publish_queries(coordinator, range(4, 8), DROPPED_SITE)
     if has_second_rollback:
         coordinator.boot_from_disks(coordinator.copy_disks(), is_restore=True)

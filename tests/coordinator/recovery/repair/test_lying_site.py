@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from stickystats.protocol import messages
 from stickystats.protocol import repair_messages as recovery
-from stickystats.protocol.messages import Decision
+from stickystats.protocol.messages import DecisionRecord, StoredDecision
 from stickystats.protocol.schema_transfer import get_schema_digest, read_schema_part
 from stickystats.query.schema.model import encode_schema
 from stickystats.site.commit.repair_queries import HistoryReader
@@ -58,7 +59,8 @@ def test_invented_commit_gets_no_document_and_costs_no_quota(coordinator, is_alo
 @pytest.mark.parametrize(
     "changes",
     [
-        {"decision": Decision("ben")},
+        {"decision": DecisionRecord(0, 1, 1, bytes(32), bytes(32), (), "ben")},
+        {"decision": None, "stored_decision": StoredDecision("ben")},
         {"decision": None, "analyst": "ben"},
         {"analyst": "ben"},
         {"attempt": 1},
@@ -85,6 +87,8 @@ def test_changed_record_affects_no_other_account(coordinator, monkeypatch, chang
         release_id = request_as(coordinator, "ada", FIRST)
         document, accounts = coordinator.read_document(release_id), coordinator.dataset.accounts
     finish_repair(coordinator)
+    if "sequence" in changes:  # The site's answer does not decode, so it keeps the gate closed.
+        coordinator.drop_site(LYING_SITE)
     assert coordinator.read_document(release_id) in (None, document)
     assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0"]
     for name in ("site-b", "site-c"):
@@ -110,7 +114,7 @@ def test_endless_pages_of_a_nonmember_keep_no_dataset_closed(coordinator, monkey
         monkeypatch,
         "site-c",
         recovery.ListCommits,
-        lambda _, query: recovery.CommitPage((), query.start_sequence + 1, False),
+        lambda _, query: recovery.CommitPage((), query.start_sequence + 1),
     )
     receive_message, flush = site.application.receive, site.flush
 
@@ -150,19 +154,38 @@ def test_two_sites_charge_no_quota_without_a_signature_or_a_rollback(coordinator
     assert get_quota_charges(coordinator, "ben") == ["0"]
 
 
-def test_false_abort_refunds_no_quota_of_a_published_pooled_release(monkeypatch):
-    def add_aborts(page, _):
-        aborts = [replace(event, kind="abort") for event in page.events if event.kind == "commit"]
-        return replace(page, events=(*page.events, *aborts))
-
+def test_omitted_commit_refunds_no_quota_of_a_published_pooled_release(monkeypatch):
     coordinator = create_pooled_coordinator()
-    change_answers(monkeypatch, "site-a", recovery.ListCommits, add_aborts)
+    change_answers(
+        monkeypatch, LYING_SITE, recovery.ListCommits, lambda page, _: replace(page, events=())
+    )
     with coordinator.roll_back_on_exit():
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()
     finish_repair(coordinator)
     assert coordinator.read_document(release_id)
     assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0.005"]
+    coordinator.assert_charged_everywhere("0.005")
+
+
+@pytest.mark.parametrize(
+    "definitions", [(SECOND.definition,), (FIRST.definition, SECOND.definition)]
+)
+def test_authentic_decision_charges_no_other_site_for_changed_definitions(
+    coordinator, monkeypatch, definitions
+):
+    def change_definitions(records, _):
+        return [replace(record, definitions=definitions) for record in records]
+
+    change_answers(monkeypatch, LYING_SITE, recovery.ReadCommits, change_definitions)
+    withheld_calls = coordinator.withhold_calls(messages.Commit, *SITE_NAMES[1:])
+    with coordinator.roll_back_on_exit(), withheld_calls:
+        request_as(coordinator, "ada", FIRST)
+    finish_repair(coordinator)
+    for name in SITE_NAMES[1:]:
+        assert coordinator.dataset.accounts[name].charged == 0
+        assert coordinator.sites[name].get_account() == ("0", "0")
+    assert get_quota_charges(coordinator, "ada") == ["0"]
 
 
 def test_invented_schema_version_is_only_offered(coordinator, monkeypatch):

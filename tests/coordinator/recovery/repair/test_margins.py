@@ -1,4 +1,4 @@
-"""A pinned repeat of a margin that was pending at a drop, after a restore and a repair."""
+"""A repeat of a margin that was decided at a drop, after a restore and a repair."""
 
 import asyncio
 from types import SimpleNamespace
@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 
 from stickystats.coordinator.api.cheapest_forms import resolve_site_counts
-from stickystats.coordinator.recovery.repair import entries
+from stickystats.coordinator.recovery import decisions
 from stickystats.coordinator.state import commands
 from stickystats.protocol.messages import Commit
 from stickystats.query.errors import InvalidRequest
-from tests.coordinator.recovery.test_inherited_releases import get_explicit_statistic
+from tests.coordinator.recovery.test_repeats_after_drops import get_explicit_statistic
 from tests.simulation import direct, fixtures
 from tests.simulation.fixtures import DATASET, Table, create_roster
 from tests.simulation.test_pooled import set_max_colluding
@@ -34,12 +34,14 @@ def patch_table_evaluation(monkeypatch):
 
 
 def publish_during_drop(coordinator):
-    """Decide `BODY`, drop all but two sites before it is published, and return the final id."""
+    """Decide `BODY`, drop all but two sites, and return the id of its free repeat."""
     with coordinator.withhold_calls(Commit, DOWN_SITE):
         pending_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
         coordinator.change_roster(*SITES[:2])
-    release_id = coordinator.machine.get_release(pending_id).release_id
-    assert coordinator.read_document(release_id)
+    expected_accounts = coordinator.get_coordinator_accounts()
+    release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
+    assert release_id != pending_id and coordinator.read_document(release_id)
+    assert coordinator.get_coordinator_accounts() == expected_accounts
     return release_id
 
 
@@ -73,7 +75,7 @@ def test_repeat_finds_a_release_whose_commits_lack_its_site_count(repeats_drop, 
     """Neither a commit from before version 0.7.0 nor one from a site's restore has the contexts."""
     monkeypatch.setattr(direct, "SITE_NAMES", SITES)
     monkeypatch.setattr(direct, "ROSTER", create_roster(SITES))
-    monkeypatch.setattr(entries, "_record_inherited_contexts", lambda *_: None)
+    monkeypatch.setattr(decisions, "_record_inherited_contexts", lambda *_: None)
     coordinator = RestorableCoordinator("rho")
     with coordinator.roll_back_on_exit():
         coordinator.change_roster(*SITES[:6])

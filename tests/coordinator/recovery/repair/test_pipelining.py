@@ -2,7 +2,8 @@
 
 import pytest
 
-from stickystats.coordinator.recovery.repair import commits, releases
+from stickystats.coordinator.recovery import documents as collector
+from stickystats.coordinator.recovery.repair import commits
 from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.recovery.repair.tasks import run_pipeline
 from stickystats.protocol import repair_messages as recovery
@@ -32,9 +33,9 @@ def test_pipeline_bounds_its_concurrency_and_finishes_in_order():
     assert step_count < sum(10 - item for item in range(6)) / 2
 
 
-def test_batches_are_sealed_while_the_next_window_is_read(monkeypatch):
-    monkeypatch.setattr(commits, "WINDOW_RELEASE_COUNT", 3)
-    monkeypatch.setattr(releases, "MAX_BATCH_BYTES", 1)
+def test_batches_are_sealed_concurrently_and_keep_their_order(monkeypatch):
+    monkeypatch.setattr(collector, "WINDOW_RELEASE_COUNT", 3)
+    monkeypatch.setattr(collector, "MAX_BATCH_BYTES", 1)
     open_types, observed_types, query_sites = [], [], RepairRun.query_sites
 
     def record_query(run, queries, answer_type):
@@ -60,7 +61,7 @@ def test_batches_are_sealed_while_the_next_window_is_read(monkeypatch):
 def test_each_overlapping_query_is_resent(monkeypatch, query_type):
     monkeypatch.setattr(recovery, "MAX_PAGE_EVENTS", 6)
     monkeypatch.setattr(commits, "WINDOW_RELEASE_COUNT", 2)
-    monkeypatch.setattr(releases, "MAX_BATCH_BYTES", 1)
+    monkeypatch.setattr(collector, "MAX_BATCH_BYTES", 1)
     queries, dropped_ids = [], set()
     answer_query, add_answer = HistoryReader.answer_query, RepairRun.add_answer
 

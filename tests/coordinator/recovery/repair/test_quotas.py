@@ -7,14 +7,11 @@ from msgspec.structs import replace
 
 from stickystats.coordinator.recovery.positions import LogPositions
 from stickystats.coordinator.recovery.repair import commits
-from stickystats.coordinator.state import commands
-from stickystats.protocol.messages import Abort, Commit, Prepare, decode_body
-from stickystats.site.state.commands import PinRoster
+from stickystats.protocol.messages import Commit, Prepare, decode_body
 from stickystats.site.state.ledger import Ledger
-from tests.coordinator.recovery.test_dropped_doubts import (
+from tests.coordinator.recovery.test_dropped_sites import (
     DROPPED_SITE,
     REMAINING_SITES,
-    drop_site,
     reboot_coordinator,
 )
 from tests.simulation.direct import SITE_NAMES
@@ -100,7 +97,10 @@ def test_free_repeat_stays_free(
         documents = {item: coordinator.read_document(item) for item in release_ids}
         expected = get_quota_charges(coordinator, "ada", "ben")
     finish_repair(coordinator, "site-c")
-    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
+    assert coordinator.dataset.is_open == is_site_added
+    if is_site_added:  # Without a decision, site-c is charged only once it reports.
+        charges = get_quota_charges(coordinator, "ada", "ben")
+        assert charges == ["0.1", "0.2" if has_decisions else "0.1"]
     assert_recovered(coordinator, documents)
     assert get_quota_charges(coordinator, "ada", "ben") == expected
 
@@ -149,34 +149,22 @@ def test_repeat_after_a_drop_and_the_late_document_cost_quota_once(coordinator):
     assert get_quota_charges(coordinator, "ada") == ["0.2"]
 
 
-def test_signed_commit_at_one_site_costs_quota(coordinator):
-    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
-        release_id = request_as(coordinator, "ada", FIRST)
-    assert_recovered(coordinator, {release_id: None})
-    assert get_quota_charges(coordinator, "ada") == ["0.1"]
-    assert coordinator.read_document(request_as(coordinator, "ada", FIRST))
-    assert get_quota_charges(coordinator, "ada") == ["0.1"]
-
-
-def abandon_pooled_release(coordinator):
-    """Return the id of a release that site-a and site-b have committed, and site-c has not."""
-    with coordinator.withhold_calls(Commit, "site-c"):
+@pytest.mark.parametrize("is_site_silent", [False, True])
+def test_pooled_release_that_a_lost_drop_closed_costs_its_quota_once(is_site_silent):
+    coordinator = create_pooled_coordinator()
+    disks = coordinator.copy_disks()
+    with coordinator.withhold_calls(Commit, DROPPED_SITE):
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()
-        coordinator.apply_command(commands.ProposeRoster(DATASET, SITE_NAMES[:2]))
-        coordinator.approve_offers()
-        roster_id = coordinator.dataset.proposed_roster_id
-        coordinator.apply_command(commands.AbandonReleases(DATASET, roster_id, (release_id,)))
-    assert coordinator.sites["site-a"].dataset.charged
-    return release_id
-
-
-def test_abandoned_pooled_release_costs_no_quota():
-    coordinator = create_pooled_coordinator()
-    with coordinator.roll_back_on_exit():
-        release_id = abandon_pooled_release(coordinator)
-    assert_recovered(coordinator, {release_id: None})
-    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+        coordinator.drop_site(DROPPED_SITE)
+    for _ in range(2):
+        coordinator.boot_from_disks(disks, True, DROPPED_SITE if is_site_silent else None)
+        if is_site_silent:
+            finish_repair(coordinator, DROPPED_SITE)
+        finish_repair(coordinator)
+        assert coordinator.read_document(release_id)
+        coordinator.assert_charged_everywhere("0.005")
+        assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0.005"]
 
 
 def admit_pooled_counts(coordinator, analyst, count):
@@ -191,21 +179,16 @@ def deliver_without_replies(calls):
         site.take_replies()
 
 
-EXEMPT_FIRST_COMMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the repair takes the payer of the first commit"
-)
-
-
-@pytest.mark.parametrize("payer", ["ben", pytest.param("ada", marks=EXEMPT_FIRST_COMMIT)])
-def test_abandoned_release_does_not_exempt_the_draw_of_a_published_one(payer):
+@pytest.mark.parametrize("payer", ["ada", "ben"])
+def test_shared_draw_of_an_unpublished_and_a_published_release_keeps_its_payer(payer):
     """Ada's release is admitted first, and shares a draw with ben's. `payer` is decided first."""
     coordinator = create_pooled_coordinator()
     create_analysts(coordinator, "1", "ada", "ben")
-    expected = ["0.005" if name == payer else "0" for name in ("ada", "ben")]
+    expected = ["0.01", "0"] if payer == "ada" else ["0.005", "0.005"]
     delayed_sites = [DROPPED_SITE] if payer == "ben" else []
     with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, DROPPED_SITE) as calls:
         with coordinator.withhold_calls(Prepare, *delayed_sites) as prepares:
-            abandoned_id = admit_pooled_counts(coordinator, "ada", 2)
+            admit_pooled_counts(coordinator, "ada", 2)
             coordinator.settle_messages()
             deliver_without_replies(calls)
             published_id = admit_pooled_counts(coordinator, "ben", 1)
@@ -217,86 +200,66 @@ def test_abandoned_release_does_not_exempt_the_draw_of_a_published_one(payer):
                         site.receive(call)
         coordinator.settle_messages()
         document = coordinator.read_document(published_id)
-        deliver_without_replies(calls)  # The abandoned release then has a document too.
-        drop_site(coordinator, (abandoned_id,))
+        deliver_without_replies(calls)
+        coordinator.drop_site(DROPPED_SITE)
         lost_charges = get_quota_charges(coordinator, "ada", "ben")
     assert document and lost_charges == expected
     assert_recovered(coordinator, {published_id: document})
     assert get_quota_charges(coordinator, "ada", "ben") == expected
 
 
+@pytest.mark.parametrize("uncommitted_sites", [(), REMAINING_SITES])
 @pytest.mark.parametrize("is_rebooted", [False, True])
-def test_repair_before_the_settlement_of_an_abandoned_release_costs_no_quota(is_rebooted):
+def test_repair_from_a_dropped_site_does_not_charge_its_release_again(
+    is_rebooted, uncommitted_sites
+):
     coordinator = create_pooled_coordinator()
-    with coordinator.withhold_calls(Abort, DROPPED_SITE):
-        with coordinator.withhold_calls(Commit, *REMAINING_SITES):
-            release_id = admit_count(coordinator, "pooled")
-            coordinator.settle_messages()
-            if is_rebooted:
-                reboot_coordinator(coordinator, coordinator.copy_disks())
-            drop_site(coordinator, (release_id,))
-        coordinator.settle_messages()
-        request_repair(coordinator, DROPPED_SITE)
-        assert coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
-        assert coordinator.dataset.accounts[DROPPED_SITE].charged
-    assert_recovered(coordinator, {release_id: None})
-    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
+    with coordinator.withhold_calls(Commit, *uncommitted_sites):
+        release_id = commit_without_document(
+            coordinator, lambda: admit_count(coordinator, "pooled")
+        )
+        if is_rebooted:
+            reboot_coordinator(coordinator, coordinator.copy_disks())
+        coordinator.drop_site(DROPPED_SITE)
+    assert request_repair(coordinator, DROPPED_SITE).problems == ()
+    finish_repair(coordinator)
+    assert coordinator.read_document(release_id)
+    coordinator.assert_charged_everywhere("0.005")
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0.005"]
 
 
 @pytest.mark.parametrize("site_name", SITE_NAMES[:2])
-def test_commit_that_appears_after_the_refund_of_an_abandoned_release_costs_no_quota(site_name):
-    """The site returns to a state from before its refund, and receives the delayed commit."""
+def test_delayed_commit_of_a_release_that_a_drop_closed_is_charged_once(site_name):
+    """The site returns to a state from before the drop, and receives the delayed commit."""
     coordinator = create_pooled_coordinator()
     with coordinator.withhold_calls(Commit, *SITE_NAMES[:2]) as calls:
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()
         site, commit = next(item for item in calls if item[0].name == site_name)
         backup = save_site(site)
-        drop_site(coordinator, (release_id,))
+        coordinator.drop_site(DROPPED_SITE)
     finish_repair(coordinator)
-    assert site.get_account() == ("0", "0")
-    assert not coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
+    assert coordinator.read_document(release_id)
     roll_back_site(site, backup)
     site.receive(commit)
     site.flush()
     restore_site(coordinator, site)
     request_repair(coordinator)
-    assert coordinator.dataset.accounts[site_name].charged
-    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]
-
-
-@pytest.mark.parametrize("uncommitted_sites", [(), SITE_NAMES[:2]])
-def test_second_attempt_of_an_abandoned_release_pays_only_where_it_was_first(uncommitted_sites):
-    coordinator = create_pooled_coordinator()
-    disks = coordinator.copy_disks()
-    roster = coordinator.machine.archive.get_roster(coordinator.dataset.roster_id)
-    release_id = abandon_pooled_release(coordinator)
-    coordinator.boot_from_disks(disks, is_restore=True)
-    finish_repair(coordinator)
-    for name in SITE_NAMES[:2]:
-        coordinator.sites[name].submit(PinRoster(DATASET, roster))
-    coordinator.settle_messages()
-    with coordinator.withhold_calls(Commit, *uncommitted_sites):
-        assert admit_count(coordinator, "pooled") == release_id
-        coordinator.settle_messages()
-    coordinator.boot_from_disks(disks, is_restore=True)
-    finish_repair(coordinator)
-    charges = coordinator.machine.archive.get_quota_charges(ADMINISTRATOR, DATASET)
-    assert [site for site, amount in charges.items() if amount] == ["site-c"]
+    coordinator.assert_charged_everywhere("0.005")
+    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0.005"]
 
 
 def test_pending_release_leaves_no_quota_reserved(coordinator):
     release_id = commit_without_document(coordinator, lambda: request_as(coordinator, "ada", FIRST))
     with coordinator.roll_back_on_exit():
         coordinator.change_roster(*SITE_NAMES[:2])
-        successor_id = coordinator.machine.get_release(release_id).release_id
     coordinator.change_roster(*SITE_NAMES[:2])
-    assert coordinator.read_document(successor_id)
+    assert coordinator.read_document(release_id)
     assert coordinator.read_document(request_as(coordinator, "ada", SECOND))
     assert get_quota_charges(coordinator, "ada") == ["0.2"]
 
 
-def test_repair_leaves_the_quota_of_a_restored_sites_open_attempt_to_its_commit(coordinator):
+def test_repair_does_not_charge_a_restored_sites_open_attempt_again(coordinator):
     backup = save_site(site := coordinator.sites["site-a"])
     with coordinator.withhold_calls(Commit, "site-c"):
         with coordinator.withhold_calls(Commit, site.name):
@@ -304,26 +267,24 @@ def test_repair_leaves_the_quota_of_a_restored_sites_open_attempt_to_its_commit(
             roll_back_site(site, backup)
         restore_site(coordinator, site)
         assert site.dataset.charged and request_repair(coordinator).problems == ()
-        assert coordinator.dataset.accounts[site.name].charged == 0
+        assert coordinator.dataset.accounts[site.name].charged == site.dataset.charged
     finish_repair(coordinator)
     assert coordinator.read_document(release_id)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
 
 
-@pytest.mark.parametrize("second_commit_sites", [SITE_NAMES, SITE_NAMES[1:]])
-def test_two_lost_attempts_of_one_release_keep_their_own_payers(coordinator, second_commit_sites):
-    """The first attempt charges only site-a, and the second only the other sites."""
+def test_payer_of_a_partial_commit_stays_through_a_repeat_and_a_second_rollback(coordinator):
     disks = coordinator.copy_disks()
     with coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
         release_id = request_as(coordinator, "ada", FIRST)
     coordinator.boot_from_disks(disks, is_restore=True)
     finish_repair(coordinator)
-    with coordinator.withhold_calls(Commit, *set(SITE_NAMES).difference(second_commit_sites)):
-        assert request_as(coordinator, "ben", FIRST) == release_id
+    assert request_as(coordinator, "ben", FIRST) == release_id
     coordinator.boot_from_disks(disks, is_restore=True)
     finish_repair(coordinator)
     assert coordinator.read_document(release_id)
-    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
+    coordinator.assert_charged_everywhere("0.1")
+    assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0"]
 
 
 def test_repair_recovers_what_a_restore_by_version_050_lost(coordinator, monkeypatch):
@@ -336,18 +297,3 @@ def test_repair_recovers_what_a_restore_by_version_050_lost(coordinator, monkeyp
     assert coordinator.recover_history() == [] and not coordinator.machine.state.rollback_id
     assert coordinator.read_document(release_id) == document
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
-
-
-def test_late_document_of_an_abandoned_release_costs_no_quota_before_the_settlement():
-    coordinator = create_pooled_coordinator()
-    release_id = commit_without_document(coordinator, lambda: admit_count(coordinator, "pooled"))
-    # The repair infers an abandonment only from the aborts of two sites.
-    with coordinator.withhold_calls(Abort, DROPPED_SITE, REMAINING_SITES[0]):
-        reboot_coordinator(coordinator, coordinator.copy_disks())
-        drop_site(coordinator, (release_id,))
-        coordinator.settle_messages()
-        request_repair(coordinator, DROPPED_SITE)
-        assert coordinator.machine.state.sites[DROPPED_SITE].unsettled_attempts
-        assert coordinator.read_document(release_id)
-    finish_repair(coordinator)
-    assert get_quota_charges(coordinator, ADMINISTRATOR) == ["0"]

@@ -167,9 +167,9 @@ def test_site_resends_values_only_for_the_release_that_it_committed():
     site.send_calls(committed, *others)
     site.send_calls(Commit(DATASET, 1))
 
-    def is_sealed(prepare, sequence):
+    def is_sealed(prepare, release_id):
         statistic_ids = tuple(map(get_statistic_id, prepare.definitions))
-        release = recovery.CommittedRelease(sequence, prepare.network_snapshot, statistic_ids)
+        release = recovery.CommittedRelease(release_id, prepare.network_snapshot, statistic_ids)
         site.receive(
             messages.RecoveryQuery(None, b"", messages.encode(recovery.SealReleases((release,))))
         )
@@ -177,9 +177,9 @@ def test_site_resends_values_only_for_the_release_that_it_committed():
         body = messages.decode_site_message(payload).body
         return bool(msgspec.msgpack.decode(body, type=recovery.SealedReleases).sealed)
 
-    sequences = range(site.application.machine.state.sequence + 2)
-    assert sum(is_sealed(committed, sequence) for sequence in sequences) == 1
-    assert not any(is_sealed(other, sequence) for other in others for sequence in sequences)
+    release_ids = [prepare.release_id for prepare in (committed, *others)]
+    assert [is_sealed(committed, item) for item in release_ids] == [True, False, False]
+    assert not any(is_sealed(other, item) for other in others for item in release_ids)
 
 
 def test_lost_dataset_keeps_the_site_that_a_standing_approval_dropped(coordinator):

@@ -2,8 +2,7 @@
 
 import pytest
 
-from stickystats.coordinator.recovery.repair import releases
-from stickystats.coordinator.recovery.repair.status import list_repair_problems
+from stickystats.coordinator.recovery import documents as collector
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.recovery.repair.test_restored_sites import lose_values_and_documents
 from tests.simulation.fixtures import DATASET
@@ -20,15 +19,15 @@ def coordinator():
 def test_interrupted_repeat_loses_no_release(coordinator, interruption, monkeypatch):
     site, jobs = coordinator.sites["site-a"], []
     if interruption == "timeout":
-        monkeypatch.setattr(releases, "REPEAT_TIMEOUT_MS", 1000.0)
+        monkeypatch.setattr(collector, "REPEAT_TIMEOUT_MS", 1000.0)
     with lose_values_and_documents(coordinator, site) as documents:
         responder = site.application._responder
         start_job, responder._start_job = responder._start_job, jobs.append
     finish_repair(coordinator)
     assert len(jobs) == len(documents)
-    assert coordinator.dataset.is_open == (interruption == "timeout")
+    assert coordinator.dataset.is_open
     if interruption == "timeout":
-        [problem] = list_repair_problems(coordinator.machine, None)
+        [problem] = coordinator.application.repairs.list_problems()
         assert "site-a is still computing" in problem
     responder._start_job = start_job
     if interruption == "election":
@@ -38,7 +37,7 @@ def test_interrupted_repeat_loses_no_release(coordinator, interruption, monkeypa
     for job in jobs if interruption == "postponed vote" else ():
         site.application.finish_job(job, "retry")
     assert_recovered(coordinator, documents)
-    assert not list(list_repair_problems(coordinator.machine, None))
+    assert not coordinator.application.repairs.list_problems()
 
 
 def test_unreadable_source_keeps_no_gate_closed(coordinator):
@@ -50,7 +49,7 @@ def test_unreadable_source_keeps_no_gate_closed(coordinator):
     finish_repair(coordinator)
     coordinator.machine.admission.gate.check_all_datasets()
     assert coordinator.application.repairs.run is None
-    [problem] = list_repair_problems(coordinator.machine, None)
+    [problem] = coordinator.application.repairs.list_problems()
     assert "source_unavailable" in problem
     site.application.find_blocked_datasets, responder._start_job = dict, start_job
     for job in jobs:
@@ -65,9 +64,10 @@ def test_status_shows_a_refused_repeat_until_a_repair_succeeds(coordinator):
         site.submit(UpdatePolicy(DATASET, is_paused=True))
     finish_repair(coordinator)
     coordinator.restart()
-    [problem] = list_repair_problems(coordinator.machine, None)
+    coordinator.settle_messages()
+    [problem] = coordinator.application.repairs.list_problems()
     assert coordinator.dataset.is_open and "site-a has lost its values" in problem
     site.submit(UpdatePolicy(DATASET, is_paused=False))
     coordinator.settle_messages()
     assert request_repair(coordinator).problems == ()
-    assert not list(list_repair_problems(coordinator.machine, None))
+    assert not coordinator.application.repairs.list_problems()

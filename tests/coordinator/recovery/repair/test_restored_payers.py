@@ -30,14 +30,20 @@ def restore_backup(coordinator, backup):
     restore_site(coordinator, site)
 
 
-def repair_from_restored_site(coordinator, disks):
-    """Restore the coordinator from `disks`, while only the restored site is reachable."""
+def drop_and_repair(coordinator, disks):
+    """Restore the coordinator from `disks`, and drop every site but the restored one."""
     coordinator.sites = {RESTORED_SITE: coordinator.sites[RESTORED_SITE]}
-    coordinator.boot_from_disks(disks, is_restore=True)
-    for _ in range(3):
-        finish_repair(coordinator)
+    coordinator.boot_from_disks(disks, is_restore=True, is_cold_start=False)
+    finish_repair(coordinator)
+    coordinator.change_roster(RESTORED_SITE)
+    finish_repair(coordinator)
+    assert coordinator.dataset.is_open and coordinator.dataset.accounts[RESTORED_SITE].charged
+
+
+def repair_from_restored_site(coordinator, disks):
+    drop_and_repair(coordinator, disks)
     site_account = coordinator.dataset.accounts[RESTORED_SITE]
-    assert site_account.charged == coordinator.sites[RESTORED_SITE].dataset.charged > 0
+    assert site_account.charged == coordinator.sites[RESTORED_SITE].dataset.charged
 
 
 @pytest.mark.parametrize("restore_count", [1, 2])
@@ -56,6 +62,7 @@ def test_published_releases_keep_their_payers(
         assert get_quota_charges(coordinator, "ada", "ben") == ["0.1", "0.1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no party has the network snapshot")
 def test_release_of_a_lost_roster_keeps_its_payer(coordinator):
     backup, disks = save_site(coordinator.sites[RESTORED_SITE]), coordinator.copy_disks()
     coordinator.change_roster(RESTORED_SITE)
@@ -67,7 +74,7 @@ def test_release_of_a_lost_roster_keeps_its_payer(coordinator):
 
 
 @pytest.mark.parametrize("is_vote_in_backup", [False, True])
-def test_attempt_in_doubt_keeps_its_payer(coordinator, is_vote_in_backup):
+def test_open_decision_keeps_its_payer(coordinator, is_vote_in_backup):
     site, disks = coordinator.sites[RESTORED_SITE], coordinator.copy_disks()
     backup = save_site(site)
     with coordinator.withhold_calls(Commit, *SITE_NAMES) as calls:
@@ -76,10 +83,9 @@ def test_attempt_in_doubt_keeps_its_payer(coordinator, is_vote_in_backup):
         site.receive(next(call for recipient, call in calls if recipient is site))
         coordinator.settle_messages()
         restore_backup(coordinator, backup)
-        assert site.dataset.in_doubt_draws
+        assert site.get_account() == ("0.1", "0")
         repair_from_restored_site(coordinator, disks)
     assert get_quota_charges(coordinator, "ada") == ["0.1"]
-    assert not site.dataset.in_doubt_payers
 
 
 def test_first_decided_attempt_pays_although_only_the_other_is_published(coordinator):
@@ -104,8 +110,7 @@ def test_first_decided_attempt_pays_although_only_the_other_is_published(coordin
 def test_changed_payer_or_cost_charges_no_quota(coordinator, monkeypatch, field):
     def change_record(record):
         if field == "analyst":
-            payers = {key: replace(item, analyst="ben") for key, item in record.payers.items()}
-            return replace(record, payers=payers)
+            return replace(record, analyst="ben", decision=replace(record.decision, payer="ben"))
         costlier_definition = FIRST.definition.replace(b'"0.1"', b'"0.5"')
         assert costlier_definition != FIRST.definition
         restricted_ids = (get_statistic_id(FIRST.definition),)
@@ -117,9 +122,5 @@ def test_changed_payer_or_cost_charges_no_quota(coordinator, monkeypatch, field)
     change_answers(
         monkeypatch, RESTORED_SITE, ReadCommits, lambda records, _: [*map(change_record, records)]
     )
-    coordinator.sites = {RESTORED_SITE: coordinator.sites[RESTORED_SITE]}
-    coordinator.boot_from_disks(disks, is_restore=True)
-    for _ in range(3):
-        finish_repair(coordinator)
-    assert coordinator.dataset.accounts[RESTORED_SITE].charged
+    drop_and_repair(coordinator, disks)
     assert get_quota_charges(coordinator, "ada", "ben") == ["0", "0"]

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.recovery.repair.releases import ReleaseCopier
+from stickystats.coordinator.recovery.documents import DocumentCollector
 from stickystats.coordinator.state import commands
 from stickystats.coordinator.state.archive import Archive
 from stickystats.privacy.amounts import format_amount
@@ -136,7 +136,7 @@ def test_values_of_a_restored_release_leave_only_after_a_yes_vote(coordinator, s
             publications = lose_rows(site) if cause == "rows" else []
             if cause == "no vote":
                 coordinator.apply_command(create_admit_command(ADMINISTRATOR, [FIRST, SECOND]))
-                monkeypatch.setattr(ReleaseCopier, "_repeat_restored_releases", lambda *_: ())
+                monkeypatch.setattr(DocumentCollector, "_repeat_releases", lambda *_: ())
             site.submit(site_commands.UpdatePolicy(DATASET, is_paused=cause == "policy"))
         [problem] = coordinator.recover_history("site-b")
     assert problem.startswith("2 releases are not recovered: site-a has lost its values")
@@ -168,7 +168,8 @@ def test_steward_can_allow_the_pooled_release_of_an_unpinned_roster():
     with coordinator.roll_back_on_exit():
         release_id = admit_count(coordinator, "pooled")
         coordinator.settle_messages()
-        assert (document := coordinator.read_document(release_id))
+        document = coordinator.read_document(release_id)
+        assert document
         roll_back_site(site, backup)
         restore_site(coordinator, site)
         coordinator.change_roster("site-a", "site-b")

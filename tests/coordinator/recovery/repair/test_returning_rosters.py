@@ -8,7 +8,7 @@ from stickystats.coordinator.recovery.repair.networks import NetworkFinder
 from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol.document import expand_document
-from stickystats.protocol.messages import Abort, Commit
+from stickystats.protocol.messages import Commit
 from stickystats.site.state.commands import UpdatePolicy
 from tests.coordinator.recovery.repair.test_margins import (
     BODY,
@@ -18,7 +18,7 @@ from tests.coordinator.recovery.repair.test_margins import (
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import build_admit_command
-from tests.support.repair import finish_repair, request_repair
+from tests.support.repair import assert_recovered, finish_repair, request_repair
 from tests.support.rollbacks import RestorableCoordinator
 
 
@@ -77,23 +77,20 @@ def test_lookup_before_a_rotation_does_not_answer_with_the_earlier_snapshot(coor
     assert coordinator.submit(command).refusal.code == STALE_SCHEMA
 
 
-def test_repair_copies_a_charge_whose_settlement_was_lost(coordinator):
-    """The returned site has forgotten the attempt, so a second settlement reports no charge."""
+def test_release_that_a_drop_closed_is_charged_once_after_a_lost_return(coordinator):
+    """The returned site has forgotten the attempt when the coordinator is rolled back."""
     with coordinator.withhold_calls(Commit, "site-b"):
-        coordinator.apply_command(build_admit_command(coordinator, BODY))
+        release_id = coordinator.apply_command(build_admit_command(coordinator, BODY)).release_id
         coordinator.submit(ProposeRoster(DATASET, tuple(SITE_NAMES[:2])))
         coordinator.settle_messages("site-c")
-    coordinator.settle_messages("site-c")
-    assert coordinator.machine.state.sites["site-c"].unsettled_attempts
+    assert coordinator.get_unpublished_refusal(release_id) == "roster_changed"
     with coordinator.roll_back_on_exit(silent_site="site-c"):
         activate_roster(coordinator, 3)
         request_release(coordinator, BODY | {"statistics": [{"kind": "count", "rho": "0.1"}]})
-    with coordinator.withhold_calls(Abort, "site-c"):
-        coordinator.settle_messages()
-    coordinator.settle_messages()
-    assert not coordinator.machine.state.sites["site-c"].unsettled_attempts
-    expected = coordinator.sites["site-c"].dataset.charged
-    assert coordinator.dataset.accounts["site-c"].charged == expected
+        document = coordinator.read_document(release_id)
+        assert document
+    finish_repair(coordinator, "site-c")
+    assert_recovered(coordinator, {release_id: document})
 
 
 def test_pin_from_before_a_rotation_and_a_drop_moves_to_the_returning_roster(coordinator):

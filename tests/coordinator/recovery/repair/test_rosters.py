@@ -1,9 +1,8 @@
-"""A repair changes no roster and adds no redirect. It lists them for the operator."""
+"""A repair changes no roster. It lists the lost changes for the operator."""
 
 import pytest
 
 from stickystats.coordinator.recovery.repair.status import list_repair_problems
-from stickystats.coordinator.state.archive import Redirect
 from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.coordinator.state.model import CoordinatorState
 from stickystats.protocol.messages import Commit
@@ -15,7 +14,6 @@ from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, cre
 from tests.support.repair import (
     admit_count,
     assert_recovered,
-    commit_without_document,
     create_pooled_coordinator,
     finish_repair,
     publish_documents,
@@ -253,39 +251,7 @@ def test_pending_request_gets_its_lost_document_and_keeps_its_key(output, remain
     assert admit_count(coordinator, output) == release_id
 
 
-def test_lost_redirect_is_listed(coordinator):
-    with coordinator.roll_back_on_exit(), coordinator.withhold_calls(Commit, "site-c"):
-        old_id = coordinator.request_release(FIRST)
-        coordinator.change_roster(*SITE_NAMES[:2])
-        new_id = coordinator.machine.get_release(old_id).release_id
-        document = coordinator.read_document(new_id)
-        assert document
-    assert_recovered(coordinator, {old_id: None, new_id: document})
-    notice = request_repair(coordinator).notices[-1]
-    assert f"{old_id.hex()} no longer redirects to {new_id.hex()}" in notice
-
-
-@pytest.mark.parametrize("is_rebooted", [False, True])
-def test_redirect_stays_unless_its_attempt_was_open_at_a_reboot(coordinator, is_rebooted):
-    release_id = commit_without_document(coordinator, lambda: coordinator.request_release(FIRST))
-    if is_rebooted:
-        with coordinator.withhold_calls(Commit, "site-c"):
-            coordinator.boot_from_disks(coordinator.copy_disks())
-    with coordinator.withhold_calls(Commit, "site-c"):
-        coordinator.change_roster(*SITE_NAMES[:2])
-    if is_rebooted:  # The same disks result from a rollback that loses the publication.
-        assert coordinator.read_document(release_id)
-        assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
-        assert len(set(coordinator.get_site_accounts().values())) == 1
-        return
-    assert isinstance(redirect := coordinator.machine.get_release(release_id), Redirect)
-    with coordinator.roll_back_on_exit():
-        documents = publish_documents(coordinator, [SECOND])
-    assert_recovered(coordinator, documents)
-    assert coordinator.machine.get_release(release_id) == redirect
-
-
-def test_published_document_replaces_the_redirect_of_a_later_drop(coordinator):
+def test_published_document_returns_after_a_later_drop(coordinator):
     with coordinator.withhold_calls(Commit, *SITE_NAMES):
         release_id = coordinator.request_release(FIRST)
     with coordinator.roll_back_on_exit(silent_site="site-c"):
@@ -297,7 +263,7 @@ def test_published_document_replaces_the_redirect_of_a_later_drop(coordinator):
     [problem] = list_status_problems(coordinator)
     assert "is closed" in problem and "site-c" in problem
     coordinator.change_roster(*SITE_NAMES[:2])
-    assert isinstance(coordinator.machine.get_release(release_id), Redirect)
+    assert coordinator.get_unpublished_refusal(release_id) == "unavailable"
     coordinator.sites["site-c"] = dropped_site
     assert_recovered(coordinator, {release_id: document})
 
@@ -321,14 +287,15 @@ def test_recovered_release_keeps_the_schema_of_a_dropped_site(coordinator):
         coordinator.approve_offers("site-c")
         coordinator.publish_snapshot("site-c", "next")
         with coordinator.withhold_calls(Commit, "site-c"):
-            old_id = admit_count(coordinator, "sites")
+            admit_count(coordinator, "sites")
             coordinator.settle_messages()
             coordinator.apply_command(ProposeRoster(DATASET, SITE_NAMES[:2]))
             coordinator.approve_offers()
-        release_id = coordinator.machine.get_release(old_id).release_id
+        release_id = coordinator.request_release(FIRST)
         network_id = coordinator.dataset.network_snapshot_id
         assert coordinator.machine.archive.get_network(network_id).record.schema_version == 2
-        assert (document := coordinator.read_document(release_id))
+        document = coordinator.read_document(release_id)
+        assert document
     finish_repair(coordinator)
     assert coordinator.machine.archive.get_network(network_id).record.schema_version == 2
     assert coordinator.read_document(release_id) == document
@@ -355,13 +322,13 @@ def test_restore_keeps_a_proposal_that_replaced_an_approved_one(coordinator):
     assert coordinator.dataset.proposed_roster_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate is open after the drop")
 def test_pinned_repeat_waits_for_the_repair_of_a_dropped_site(coordinator):
     command = create_admit_command(ADMINISTRATOR, [FIRST], coordinator.dataset.network_snapshot_id)
     with coordinator.roll_back_on_exit(silent_site="site-c"):
-        coordinator.apply_command(command)
+        release_id = coordinator.apply_command(command).release_id
     settle_messages = coordinator.settle_messages
     coordinator.settle_messages = lambda _=None: settle_messages("site-c")
     coordinator.change_roster(*SITE_NAMES[:2])
     finish_repair(coordinator)
-    assert coordinator.submit(command).refusal.code == "unavailable"
+    assert coordinator.submit(command).release_id == release_id
+    assert coordinator.get_unpublished_refusal(release_id) == "unavailable"

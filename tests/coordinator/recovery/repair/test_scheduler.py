@@ -2,8 +2,8 @@
 
 import pytest
 
+from stickystats.coordinator.recovery.documents import ASSEMBLY_FAILURE, MAX_ASSEMBLY_COUNT
 from stickystats.coordinator.recovery.repair import commits
-from stickystats.coordinator.recovery.repair.releases import ASSEMBLY_FAILURE, MAX_ASSEMBLY_COUNT
 from stickystats.coordinator.recovery.repair.scheduler import MAX_PENDING_REQUESTS
 from stickystats.protocol import repair_messages as recovery
 from stickystats.protocol.messages import Commit

@@ -1,7 +1,6 @@
 """A cheating coordinator's commit has no decision, so a rollback loses the order of the payers."""
 
 from stickystats.protocol import messages
-from stickystats.site.state.audit import decode_audit_event
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_admit_command
 from tests.support.repair import create_analysts, finish_repair, get_quota_charges
@@ -27,7 +26,7 @@ def deliver_votes(coordinator, votes):
 
 
 def run_history(is_ada_first):
-    """Return the sites' audit events, and the quota charges before and after a rollback."""
+    """Return the quota charges before and after a rollback."""
     coordinator = RestorableCoordinator()
     create_analysts(coordinator, "1", "ada", "ben")
     with coordinator.roll_back_on_exit():
@@ -38,18 +37,11 @@ def run_history(is_ada_first):
         for votes in (ada_votes, ben_votes) if is_ada_first else (ben_votes, ada_votes):
             deliver_votes(coordinator, votes)
         lost_charges = get_quota_charges(coordinator, "ada", "ben")
-        events = list(map(list_audit_events, coordinator.sites.values()))
     finish_repair(coordinator)
-    return events, lost_charges, get_quota_charges(coordinator, "ada", "ben")
+    coordinator.assert_charged_everywhere("0.2")
+    return lost_charges, get_quota_charges(coordinator, "ada", "ben")
 
 
-def list_audit_events(site):
-    return [decode_audit_event(encoded) for *_, encoded in site.application.machine.audit.scan()]
-
-
-def test_histories_with_different_payers_leave_the_sites_the_same_audit_trails():
-    first_events, first_lost, first_repaired = run_history(is_ada_first=True)
-    second_events, second_lost, second_repaired = run_history(is_ada_first=False)
-    assert (first_lost, second_lost) == (["0.2", "0"], ["0.1", "0.1"])
-    assert all(first_events) and first_events == second_events
-    assert first_repaired == second_repaired == ["0.1", "0.1"]
+def test_limit_unsigned_commit_sorts_before_every_decision():
+    assert run_history(is_ada_first=True) == (["0.2", "0"], ["0.1", "0.1"])
+    assert run_history(is_ada_first=False) == (["0.1", "0.1"], ["0.1", "0.1"])

@@ -1,15 +1,15 @@
-"""A release that is open at a site's restore, and is published from the site's earlier reply."""
+"""A site's restore charges and records a release that is decided, and has no document yet."""
 
 import pytest
 from msgspec.structs import replace
 
-from stickystats.coordinator.state.commands import ProposeRoster
 from stickystats.protocol import messages
 from stickystats.steward.reconciliation import compare_ledgers
 from stickystats.steward.restore import RestorePlan
-from tests.simulation.direct import COORDINATOR_PEER
-from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, create_admit_command
+from tests.simulation.direct import COORDINATOR_PEER, SITE_NAMES
+from tests.simulation.fixtures import ADMINISTRATOR, PROBE_QUERIES, create_admit_command
 from tests.site.test_site_restore import list_audit_records
+from tests.support.repair import finish_repair
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import DirectStewardClient, restore_site, roll_back_site, save_site
 
@@ -90,16 +90,16 @@ def test_published_release_has_one_audit_record(coordinator, is_published_during
     assert restore_site(coordinator, coordinator.site) == []
 
 
-def test_floor_of_a_prepare_records_the_release_after_a_restart(coordinator):
+def test_restore_records_the_release_before_its_publication(coordinator):
     restore_site(coordinator, coordinator.site)
     coordinator.site.restart()
     coordinator.site.application.set_connected(COORDINATOR_PEER, True)
-    coordinator.site.application._responder.abort_closed_attempts = lambda floors: None
+    assert coordinator.list_release_records() == [(ADMINISTRATOR, "study 7", "0.1")]
+    assert coordinator.site.get_account() == ("0.1", "0")
     coordinator.publish_release()
-    assert coordinator.site.dataset.in_doubt_draws
     coordinator.request_release(SECOND)
     assert coordinator.list_release_records() == [(ADMINISTRATOR, "study 7", "0.1")]
-    assert coordinator.site.get_account() == ("0.2", "0")
+    coordinator.assert_charged_everywhere("0.2")
 
 
 def test_second_restore_leaves_one_audit_record(coordinator):
@@ -110,13 +110,54 @@ def test_second_restore_leaves_one_audit_record(coordinator):
     assert coordinator.site.get_account() == ("0.1", "0")
 
 
+@pytest.mark.parametrize("is_restored_first", [False, True])
 @pytest.mark.parametrize("dropped_site", [RESTORED_SITE, LATE_SITE])
-def test_superseded_release_has_no_audit_record(coordinator, dropped_site):
+def test_release_that_a_drop_closes_has_one_audit_record(
+    coordinator, dropped_site, is_restored_first
+):
+    if is_restored_first or dropped_site != RESTORED_SITE:
+        restore_site(coordinator, coordinator.site, None if is_restored_first else LATE_SITE)
+    coordinator.drop_site(dropped_site)
+    assert coordinator.get_unpublished_refusal(coordinator.release_id) == "roster_changed"
     restore_site(coordinator, coordinator.site)
-    sites = tuple(name for name in coordinator.sites if name != dropped_site)
-    coordinator.apply_command(ProposeRoster(DATASET, sites))
-    coordinator.approve_offers(*sites)
-    coordinator.is_reply_discarded = False
-    assert coordinator.read_document(coordinator.request_release(SECOND))
-    assert not coordinator.site.dataset.in_doubt_draws
-    assert coordinator.list_release_records() == []
+    finish_repair(coordinator)
+    assert coordinator.read_document(coordinator.release_id)
+    assert coordinator.list_release_records() == [(ADMINISTRATOR, "study 7", "0.1")]
+    coordinator.assert_charged_everywhere("0.1")
+
+
+def lose_decision_of_restored_site(uncommitted_sites, monkeypatch):
+    coordinator = CommittingCoordinator()
+    site = coordinator.site = coordinator.sites[RESTORED_SITE]
+    backup = save_site(site)
+    responder_type = type(site.application._responder)
+    start_call = responder_type._start_call
+
+    def discard_commit(responder, pending, *arguments):
+        is_commit = isinstance(pending.body, messages.Commit)
+        if not (is_commit and responder._machine.name in uncommitted_sites):
+            start_call(responder, pending, *arguments)
+
+    monkeypatch.setattr(responder_type, "_start_call", discard_commit)
+    with coordinator.roll_back_on_exit():
+        coordinator.release_id = coordinator.request_release(FIRST)
+        roll_back_site(site, backup)
+        coordinator.settle_messages()
+        restore_site(coordinator, site)
+        assert coordinator.read_document(coordinator.release_id) is None
+    monkeypatch.undo()
+    coordinator.recover_history("site-b")
+    return coordinator
+
+
+@pytest.mark.parametrize(
+    "uncommitted_sites", [(RESTORED_SITE,), (RESTORED_SITE, LATE_SITE), SITE_NAMES]
+)
+def test_lost_decision_of_a_restored_site_is_published_and_charged_once(
+    uncommitted_sites, monkeypatch
+):
+    coordinator = lose_decision_of_restored_site(uncommitted_sites, monkeypatch)
+    assert len(coordinator.list_release_records()) == 1
+    assert coordinator.read_document(coordinator.release_id)
+    assert coordinator.request_release(FIRST) == coordinator.release_id
+    coordinator.assert_charged_everywhere("0.1")

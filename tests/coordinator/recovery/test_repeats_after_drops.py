@@ -6,16 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.coordinator.state import commands
-from stickystats.coordinator.state.admission.command_checks import STALE_SCHEMA
 from stickystats.coordinator.state.admission.open_requests import SWEEP_STEP_REQUESTS
+from stickystats.coordinator.state.archive import Unpublished
 from stickystats.migrations.coordinator import commands as frozen_commands
 from stickystats.migrations.coordinator.recovery.suspension import record_rollback
-from tests.coordinator.state.drops.test_supersession import (
-    MARGIN,
-    NEW_SITES,
-    NOT_MALE,
-    admit_decided_count,
-)
 from tests.simulation.fixtures import DATASET
 from tests.support.coordinator_log import (
     SITES,
@@ -25,6 +19,10 @@ from tests.support.coordinator_log import (
     create_schema,
 )
 from tests.support.frozen_log import FrozenLog
+
+NOT_MALE = {"where": "sex <> 'male'", "rho": 1}
+MARGIN = {"margin": 200.5}
+NEW_SITES = (*SITES[:2], SPARE_SITE)
 
 
 class UpgradedLog(FrozenLog):
@@ -43,61 +41,73 @@ def get_explicit_statistic(request):
     return {"rho": json.loads(request.definitions[0])["rho"]}
 
 
+def decide_count(log, statistic):
+    request = log.requests[log.admit_count(statistic).release_id]
+    log.decide_release(request.release_id)
+    return request
+
+
+def assert_free_repeat(log, outcome, earlier_request):
+    assert log.requests[outcome.release_id].definitions == earlier_request.definitions
+    assert not any(account.reserved for account in log.dataset.accounts.values())
+
+
 def test_refused_release_does_not_answer_the_repeat_of_a_later_one():
     log = CoordinatorLog()
-    old = log.requests[admit_decided_count(log, MARGIN)]
+    old = log.requests[log.admit_count(MARGIN).release_id]
     log.change_roster(SITES[:2])
-    log.refuse_release(log.get_final_release(old.release_id).release_id)
+    log.finish_roster_change()
     log.publish_release(saved_id := log.admit_count(MARGIN, key="key").release_id)
     assert log.admit_count(get_explicit_statistic(old)).release_id in log.requests
     assert [log.admit_count(MARGIN, key=key).release_id for key in (None, "key")] == [saved_id] * 2
 
 
-def test_repeat_that_was_canonicalized_during_the_sweep_is_stale_after_it():
+def test_repeat_that_was_canonicalized_during_the_sweep_is_free_after_it():
     log = CoordinatorLog()
     for age in range(SWEEP_STEP_REQUESTS):
         log.admit_count({"where": f"age = {age}", "rho": 1})
-    old_id = admit_decided_count(log, MARGIN)
+    old = decide_count(log, MARGIN)
     log.change_roster(SITES[:2])
     body = {"dataset": DATASET, "statistics": [{"kind": "count"} | MARGIN]}
     command = build_admit_command(log, body, key="key")
     log.finish_roster_change()
-    assert log.submit_command(command).refusal.code == STALE_SCHEMA
-    assert log.admit_count(MARGIN, key="key").release_id == log.get_final_release(old_id).release_id
+    assert_free_repeat(log, outcome := log.submit_command(command), old)
+    assert log.admit_count(MARGIN, key="key").release_id == outcome.release_id
 
 
-def test_request_under_an_older_schema_waits_for_the_sweep():
+def test_repeat_during_the_sweep_keeps_the_schema_of_the_dropped_site():
     log = CoordinatorLog()
     log.submit_command(commands.ExtendSchema(create_schema(("female", "male", "unknown"))))
     log.rotate_snapshot(SPARE_SITE, "s1", schema_version=2)
     log.change_roster(NEW_SITES)
     for age in range(SWEEP_STEP_REQUESTS):
         log.admit_count({"where": f"age = {age}", "rho": 1})
-    old_id = admit_decided_count(log, NOT_MALE)
+    old = decide_count(log, NOT_MALE)
     log.change_roster(SITES[:2])
-    assert log.admit_count(NOT_MALE, key="key").refusal.code == STALE_SCHEMA
+    outcome = log.admit_count(NOT_MALE, key="key")
     log.finish_roster_change()
-    expected_id = log.get_final_release(old_id).release_id
-    assert log.admit_count(NOT_MALE, key="key").release_id == expected_id
+    assert_free_repeat(log, outcome, old)
+    assert log.admit_count(NOT_MALE).release_id == outcome.release_id
 
 
-def test_margin_from_before_the_upgrade_answers_its_repeat_after_a_drop():
+def test_margin_from_before_the_upgrade_is_free_after_a_drop():
     log = UpgradedLog()
-    old_id = log.admit_count(MARGIN).release_id
+    old = log.requests[log.admit_count(MARGIN).release_id]
     log.start_incarnation()
     log.change_roster(SITES[:2])
     log.finish_roster_change()
-    assert log.admit_count(MARGIN).release_id == log.get_final_release(old_id).release_id
+    assert_free_repeat(log, log.admit_count(MARGIN), old)
 
 
-def test_pooled_attempt_from_before_the_upgrade_holds_a_drop():
+def test_pooled_attempt_from_before_the_upgrade_stays_charged_after_a_drop():
     """Version 0.5.0 logged no votes, so sites may have committed it."""
     log = UpgradedLog()
     release_id = log.admit_count(MARGIN, output="pooled").release_id
     log.start_incarnation()
     log.change_roster(SITES[:2])
-    assert log.dataset.is_draining
-    log.publish_release(release_id)
+    log.finish_roster_change()
+    assert isinstance(log.machine.get_release(release_id), Unpublished)
+    assert all(log.dataset.accounts[site].charged for site in SITES)
     assert log.dataset.proposed_roster_id is None
 
 
