@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from stickystats.coordinator.commit import history
 from stickystats.coordinator.recovery.repair.run import QUERY_TIMEOUT_MS
 from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
 from stickystats.coordinator.state.commands import ExtendSchema, ProposeRoster
@@ -22,7 +23,14 @@ from stickystats.steward.restore import RestorePlan
 from tests.coordinator.state.registry.test_schemas import create_schema
 from tests.simulation.direct import SITE_NAMES
 from tests.simulation.fixtures import ADMINISTRATOR, DATASET, PROBE_QUERIES, SCHEMAS
-from tests.support.repair import create_analysts, finish_repair, get_quota_charges, request_as
+from tests.support.repair import (
+    assert_recovered,
+    create_analysts,
+    finish_repair,
+    get_quota_charges,
+    publish_documents,
+    request_as,
+)
 from tests.support.rollbacks import RestorableCoordinator
 from tests.support.site_rollback import (
     DirectStewardClient,
@@ -171,6 +179,20 @@ def test_restore_waits_for_a_repair_that_has_read_the_sites_lost_commits(monkeyp
     restore_site(coordinator, site)
     assert site.get_account() == ("0.1", "0")
     assert coordinator.get_coordinator_accounts() == coordinator.get_site_accounts()
+
+
+def test_restore_at_a_closed_gate_charges_the_decisions_that_the_site_has_reported(monkeypatch):
+    monkeypatch.setattr(history, "MAX_PAGE_ENTRIES", 1)
+    coordinator = RestorableCoordinator()
+    site = coordinator.sites[SITE]
+    backup = save_site(site)
+    with coordinator.roll_back_on_exit(silent_site=SLOW_SITE):
+        documents = publish_documents(coordinator, [FIRST, SECOND])
+    finish_repair(coordinator, SLOW_SITE)
+    roll_back_site(site, backup)
+    restore_site(coordinator, site, SLOW_SITE)
+    assert not coordinator.dataset.is_open and site.get_account() == ("0.2", "0")
+    assert_recovered(coordinator, documents)
 
 
 def test_delayed_commit_during_a_repair_costs_its_quota_once(monkeypatch):

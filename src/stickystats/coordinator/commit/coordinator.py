@@ -25,6 +25,7 @@ from stickystats.coordinator.commit.rounds import Caller
 from stickystats.coordinator.commit.scheduling.followers import Followers
 from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.commit.submissions import Submissions
+from stickystats.coordinator.recovery.decisions import scan_staged_requests
 from stickystats.coordinator.recovery.machine import RecoveryMachine
 from stickystats.coordinator.recovery.repair.run import LeaderServices
 from stickystats.coordinator.recovery.repair.scheduler import RepairScheduler
@@ -482,7 +483,8 @@ class Coordinator:
                 return  # The run can still log charges that the site has lost. The steward retries.
             if self.driver is not None and link.name in self.machine.state.sites:
                 position = self._get_position(link)
-                page = read_history(self.machine, link.name, position, query, self.signer)
+                staged = scan_staged_requests(self.machine, link.name, query.cursor)
+                page = read_history(self.machine, link.name, position, query, self.signer, staged)
                 page = replace(page, rollback_id=self.machine.state.rollback_id)
                 self._history_pages.append((peer, encode(page)))
                 self._request_flush()

@@ -1,7 +1,10 @@
 """Answers a site's questions about its own history. No answer names another site's charges."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
+from heapq import merge
+from itertools import groupby
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -45,7 +48,9 @@ def read_history(
     position: Position | None,
     query: HistoryQuery,
     signer: Signer,
+    staged: Iterable[Request] = (),
 ) -> HistoryPage:
+    """`staged` has the decisions that await the gate, from the attempt `query.cursor` on."""
     if query.section == "view":
         views = machine.state.sites[site].datasets
         offers = {
@@ -68,7 +73,7 @@ def read_history(
     entries = (
         _iterate_catalogue(machine, site, query.cursor)
         if query.section == "catalogue"
-        else _iterate_open_decisions(machine, site, query.cursor)
+        else _iterate_open_decisions(machine, site, query.cursor, staged)
     )
     charges, size_bytes, cursor, is_last = [], 0, query.cursor, True
     rosters: dict[bytes, Roster] = {}
@@ -116,11 +121,20 @@ def _iterate_catalogue(machine: CoordinatorMachine, site: str, start: int) -> _E
         yield number + 1, _select_statistics(archive, site, entry, origin)
 
 
-def _iterate_open_decisions(machine: CoordinatorMachine, site: str, start: int) -> _Entries:
-    requests = {item.attempt: item for item in machine.state.requests.values() if item.is_decided}
-    for number in sorted(number for number in requests if number >= start):
-        origin = requests[number].create_origin(site)
-        yield number + 1, _select_statistics(machine.archive, site, requests[number], origin)
+def _iterate_open_decisions(
+    machine: CoordinatorMachine, site: str, start: int, staged: Iterable[Request]
+) -> _Entries:
+    """A staged decision is in no catalogue until the gate opens, which can await this site."""
+    get_attempt = attrgetter("attempt")
+    decided = [
+        it for it in machine.state.requests.values() if it.is_decided and it.attempt >= start
+    ]
+    requests = merge(sorted(decided, key=get_attempt), staged, key=get_attempt)
+    for number, group in groupby(requests, get_attempt):
+        *others, last = group  # Two histories can have used one number.
+        for request in (*others, last):
+            entry = _select_statistics(machine.archive, site, request, request.create_origin(site))
+            yield number + (request is last), entry
 
 
 def _select_statistics(

@@ -7,7 +7,7 @@ its budget again, so a decision charges only the sites that report it. So does o
 in a rollback of its own, since that site's steward accounts for it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import chain, islice
 
 import msgspec
@@ -31,6 +31,7 @@ from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, encode
 from stickystats.query.identity import get_statistic_id, hash_fields
 
 STAGED_PREFIX = b"R"
+STAGED_INDEX_PREFIX = b"S"  # By attempt number and release id: the keys of its staged copies.
 
 
 def is_decision_known(machine: CoordinatorMachine, release_id: bytes, attempt: int) -> bool:
@@ -73,6 +74,40 @@ def copy_decisions(machine: CoordinatorMachine, command: CopyDecisions) -> None:
         key = b"".join(number.to_bytes(8) for number in numbers) + hash_fields("staged", content)
         machine.archive.records.put(STAGED_PREFIX + dataset.lineage + key, content)
         dataset.staged_key = min(key, dataset.staged_key or key)
+        _index_staged_copy(machine, copied, STAGED_PREFIX + dataset.lineage + key)
+
+
+def scan_staged_requests(
+    machine: CoordinatorMachine, site: str, min_attempt: int
+) -> Iterator[Request]:
+    """Yield the staged decisions that `site` has reported, in the order of their attempts."""
+    if any(dataset.staged_key for dataset in machine.state.datasets.values()):
+        for _, keys in machine.archive.records.scan(STAGED_INDEX_PREFIX, min_attempt.to_bytes(8)):
+            copies = (item for item in _read_staged_copies(machine, keys) if site in item.snapshots)
+            yield from map(_create_request, islice(copies, 1))
+
+
+def _get_index_key(release_id: bytes, attempt: int) -> bytes:
+    return STAGED_INDEX_PREFIX + attempt.to_bytes(8) + release_id
+
+
+def _index_staged_copy(machine: CoordinatorMachine, copied: CopiedDecision, key: bytes) -> None:
+    """Omit a copy that the report of another site has yet to confirm."""
+    decision, records = copied.decision, machine.archive.records
+    network = machine.archive.find_network(copied.network_snapshot_id)
+    if network and (decision.decision_number or network.snapshots_by_site == copied.snapshots):
+        index_key = _get_index_key(decision.release_id, decision.attempt)
+        if key not in (keys := _decode_keys(records.get(index_key))):
+            records.put(index_key, encode([*keys, key]))
+
+
+def _decode_keys(encoded: bytes | None) -> list[bytes]:
+    return msgspec.msgpack.decode(encoded, type=list[bytes]) if encoded else []
+
+
+def _read_staged_copies(machine: CoordinatorMachine, keys: bytes | None) -> list[CopiedDecision]:
+    contents = filter(None, map(machine.archive.records.get, _decode_keys(keys)))
+    return [msgspec.msgpack.decode(content, type=CopiedDecision) for content in contents]
 
 
 def apply_staged_decisions(machine: CoordinatorMachine, name: str) -> bool:
