@@ -87,6 +87,11 @@ def scan_staged_requests(
             yield from map(_create_request, islice(copies, 1))
 
 
+def list_staged_reporters(machine: CoordinatorMachine, release_id: bytes, attempt: int) -> set[str]:
+    keys = machine.archive.records.get(_get_index_key(release_id, attempt))
+    return {site for copied in _read_staged_copies(machine, keys) for site in copied.snapshots}
+
+
 def _get_index_key(release_id: bytes, attempt: int) -> bytes:
     return STAGED_INDEX_PREFIX + attempt.to_bytes(8) + release_id
 

@@ -8,9 +8,10 @@ from array import array
 from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cache, partial
 from itertools import islice, takewhile
 
-from stickystats.coordinator.recovery.decisions import is_decision_known
+from stickystats.coordinator.recovery.decisions import is_decision_known, list_staged_reporters
 from stickystats.coordinator.recovery.repair.run import RepairRun
 from stickystats.coordinator.recovery.repair.tasks import Future, Task, wait_for_result
 from stickystats.coordinator.state.archive import Saved
@@ -61,8 +62,11 @@ class _SiteIndex:
 
 
 class CommitReader:
-    def __init__(self, run: RepairRun, skips_archived_events: bool) -> None:
+    def __init__(
+        self, run: RepairRun, skips_archived_events: bool, skips_staged_commits: bool = False
+    ) -> None:
         self._run = run
+        self._skips_staged_commits = skips_staged_commits
         self._state, self._archive = run.machine.state, run.machine.archive
         # Both advance during a run, and only those of one instant describe each other.
         sites = self._state.sites if skips_archived_events else {}
@@ -92,20 +96,27 @@ class CommitReader:
             if cursors:
                 yield from self._run.flush_output()
             lost_ids = self._select_lost_ids(pages.values())
+            list_reporters = cache(partial(list_staged_reporters, self._run.machine))
             for site, page in pages.items():
-                events = [event for event in page.events if event.release_id in lost_ids]
-                event_counts[site] += len(events)
-                for event in events:
+                for event in (event for event in page.events if event.release_id in lost_ids):
+                    key = (event.release_id, event.attempt)
                     if event.kind == "vote":
                         votes[site][event.release_id] = event.sequence
-                    elif not is_decision_known(self._run.machine, event.release_id, event.attempt):
+                    elif is_decision_known(self._run.machine, *key) or (
+                        self._skips_staged_commits and site in list_reporters(*key)
+                    ):
+                        votes[site].pop(event.release_id, None)
+                    else:
+                        event_counts[site] += 2  # With its vote.
                         last_skipped = self._last_skipped_attempt
                         self.needs_archived_events |= 0 < last_skipped >= event.attempt
                         if event.release_id:
                             self._add_commit(site, event, votes[site])
                         else:
                             bare_charges.append((site, event))
-            for site in [site for site in cursors if event_counts[site] >= MAX_LOST_EVENTS]:
+            for site in [
+                site for site in cursors if event_counts[site] + len(votes[site]) >= MAX_LOST_EVENTS
+            ]:
                 del cursors[site]
                 self.truncated_sites.add(site)
                 self._run.add_problem([site], f"{site} has more lost commits than one repair reads")

@@ -1,6 +1,7 @@
 """Logs the decision of each lost commit. `recovery.documents` then collects their documents."""
 
 from collections.abc import Collection, Iterator
+from functools import partial
 
 from stickystats.coordinator.recovery.decisions import (
     has_uncharged_draws,
@@ -20,11 +21,15 @@ MAX_ENTRY_DECISIONS = 128
 
 
 class ReleaseCopier:
-    def __init__(self, run: RepairRun, is_requested: bool) -> None:
-        """A requested repair, or one that must test earlier failures, reads the whole history."""
+    def __init__(self, run: RepairRun, is_requested: bool, is_continuation: bool) -> None:
+        """A requested repair, or one that must test earlier failures, reads the whole history.
+
+        A continuation follows a run that reached `MAX_LOST_EVENTS`, and skips what is staged.
+        """
         self._run = run
         self._state, self._archive = run.machine.state, run.machine.archive
-        self._reader = CommitReader(run, not (is_requested or self._state.repair_failures))
+        self._create_reader = partial(CommitReader, run, skips_staged_commits=is_continuation)
+        self._reader = self._create_reader(not (is_requested or self._state.repair_failures))
         self._networks = NetworkFinder(run)
         self._failures: dict[str, str] = {}  # By site: why a release of it needs somebody's action.
         self.awaited_sites: set[str] = set()  # As in `CoordinatorState`.
@@ -38,7 +43,7 @@ class ReleaseCopier:
         if reader.releases or not set(sites).isdisjoint(self._state.awaited_sites):
             yield from reader.list_commits(ready_sites)
         if reader.needs_archived_events:
-            self._reader = CommitReader(self._run, skips_archived_events=False)
+            self._reader = self._create_reader(skips_archived_events=False)
             return (yield from self.copy_releases(sites, ready_sites))
         next_pages = Future(reader.fetch_next_window())
         while reader.releases:
@@ -48,6 +53,10 @@ class ReleaseCopier:
                 yield from self._run.flush_output()
             yield from wait_for_result(Future(self._copy_window(window)), [next_pages])
         self._run.failed_sites |= reader.truncated_sites
+
+    @property
+    def is_truncated(self) -> bool:
+        return bool(self._reader.truncated_sites)
 
     def list_changed_failures(self) -> tuple[tuple[str, str], ...]:
         """Return the changes to `CoordinatorState.repair_failures`. An empty cause removes one."""

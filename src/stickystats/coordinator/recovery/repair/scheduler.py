@@ -53,6 +53,7 @@ class RepairScheduler:
         self._epoch = self._site_count = 0  # When `_due_sites` was computed.
         self._awaited_sites: list[str] = []  # Likewise.
         self._due_sites: list[str] = []  # Each starts a run as soon as it is ready.
+        self._truncated_epoch: int | None = None  # Of the latest run that left commits unread.
         self._delay_ms = self._checked_ms = 0.0  # See `_find_delaying_sites`.
         self.run: RepairRun | None = None
         self.documents = DocumentCollector(services, nonce)
@@ -182,8 +183,10 @@ class RepairScheduler:
         sites = sorted(requested_sites.union(self._due_sites).intersection(ready_sites))
         try:
             yield from copy_datasets(run, sites)
-            copier = ReleaseCopier(run, is_requested=bool(requests))
+            copier = ReleaseCopier(run, bool(requests), self._truncated_epoch == state.epoch)
             yield from copier.copy_releases(sites, ready_sites)
+            if copier.is_truncated:
+                self._truncated_epoch = state.epoch
             yield from copy_cancellations(run, sites)
             finished_sites = tuple(site for site in sites if site not in run.failed_sites)
             failures = copier.list_changed_failures()
