@@ -125,7 +125,7 @@ def test_recovery_names_the_site_that_it_needs(coordinator):
     with coordinator.roll_back_on_exit(silent_site="site-c"):
         documents = publish_documents(coordinator, PROBE_QUERIES[:2])
     [problem] = coordinator.recover_history(silent_site="site-c")
-    assert problem.startswith("2 releases") and problem.endswith("site-c")
+    assert "are not recovered" in problem and problem.endswith("site-c")
     coordinator.settle_messages()
     assert_recovered(coordinator, documents)
 

@@ -215,6 +215,13 @@ class RepairScheduler:
         state, documents, get_roster = self._state, self.documents, run.machine.archive.get_roster
         run.answered_sites, run.queried_sites = set(), []  # It logs no further charge.
         yield from run.wait_until(lambda: not list_opening_datasets(run.machine), math.inf)
+        for name, dataset in state.datasets.items():
+            if dataset.staged_key and (sites := run.machine.registry.list_outdated_sites(name)):
+                cause = (
+                    f"the lost releases of {name!r} are not recovered: these sites must be "
+                    f"connected and serving: {describe_sites(sites)}"
+                )
+                run.add_problem(get_roster(dataset.roster_id).site_names, cause)
         documents.request_run()
         yield from run.wait_until(
             lambda: documents.finished_run or not (documents.run or state.awaited_documents),
