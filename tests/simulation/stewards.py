@@ -230,6 +230,8 @@ class Steward:
             if self._get_missing_position():
                 require(self._model.is_rolled_back, f"P7: {self._group.name} stopped serving")
                 if self._dataset == DATASET:  # One restore covers every dataset.
+                    for model in self._world.models.values():
+                        model.sites[self._group.name].restore_started_ms = model.now_ms
                     yield from Restore(self._world, self).run()
                     self._world.start_repair(self.repair_coordinator(), self._group)
                 continue

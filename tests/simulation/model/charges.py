@@ -125,6 +125,8 @@ def record_commit(model, name, attempt):
 def record_restore(model, name):
     """A restore charges what was decided, and voids every other vote."""
     site = model.sites[name]
+    if site.restore_started_ms < site.rollback_ms:
+        return  # It ends an earlier restore, so the site must stop again if it lacks anything.
     site.restored_ms, site.last_void_vote_ms = model.now_ms, site.rollback_ms
     for attempt in model.log.decisions.values():
         if name in attempt.snapshots and attempt.decided_ms < site.rollback_ms:

@@ -137,7 +137,7 @@ class _Causes:
             return True
         if self._queries[0].statistic.pooled:
             values = self._list_values(site, site.pooled)
-            if None in values or any(value != values[0] for value in values):
+            if None in values or len(values) > 1:  # An equal number can refer to another roster.
                 return True
         version = max(query.schema_version for query in self._queries)
         snapshots = self._list_usable_snapshots(site, self._equal_submissions)

@@ -69,6 +69,7 @@ class SiteModel:
         self.opened_draws = set()  # Every site of their release has sent its sealed reply.
         self.is_rolled_back = False
         self.backup_ms = self.rollback_ms = self.restored_ms = inf
+        self.restore_started_ms = -inf  # When the steward last started `site restore`.
         self.last_void_vote_ms = -inf  # A restore has voided the votes up to this time.
         self.has_double_rollback = False  # The coordinator was rolled back too.
         self.accounted_ms = -inf  # When the steward last accounted for lost time.
