@@ -93,7 +93,10 @@ class CoordinatorObserver:
             self._inspect_leader_entry(entry, state)
         for name in self._closed_datasets:
             if state.datasets[name].staged_key is None:
-                coordinator_rollback.apply_copies(self._models[name], self._archive.find_network)
+                sites = self._list_sites_with_lost_time(name, state)
+                coordinator_rollback.apply_copies(
+                    self._models[name], self._archive.find_network, sites
+                )
         for request in self._requests:
             self._inspect_request(request, state)
         for key in dict(writes):
@@ -107,6 +110,15 @@ class CoordinatorObserver:
                 charges.check_coordinator_ledger(model, state)
             if model.on_entry:
                 model.on_entry(entry, state)
+
+    def _list_sites_with_lost_time(self, dataset_name, state):
+        """`lost_time` checks that each had a cause, when its steward accounts for that time."""
+        views = {name: site.datasets.get(dataset_name) for name, site in state.sites.items()}
+        return {
+            name
+            for name, view in views.items()
+            if view and view.lost_time_rollback_id == state.rollback_id
+        }
 
     def _inspect_registry(self, state):
         for name, dataset in state.datasets.items():
@@ -154,11 +166,7 @@ class CoordinatorObserver:
         elif isinstance(command, commands.CopyDecisions):
             for copy in command.decisions:
                 is_closed = copy.dataset in self._closed_datasets
-                may_be_forged = self._world.forged_commits.issuperset(
-                    (name, copy.decision.attempt) for name in copy.snapshots
-                )
-                model = self._models[copy.dataset]
-                coordinator_rollback.record_copy(model, copy, is_closed, may_be_forged)
+                coordinator_rollback.record_copy(self._models[copy.dataset], copy, is_closed)
 
     def _inspect_leader_entry(self, entry, state):
         match entry:

@@ -31,7 +31,7 @@ def forge_records(world, site, answer):
     for index, record in enumerate(records):
         if decision := record.decision:
             world.counters["decision forged"] += 1
-            world.forged_commits.add((site, record.attempt))
+            world.models[record.dataset].attempts[record.attempt].forging_sites.add(site)
             changes = [{"payer": ADMINISTRATOR}, {"decision_number": decision.decision_number + 99}]
             decision = replace(decision, **world.random.choice(changes))
             records[index] = replace(record, analyst=decision.payer, decision=decision)

@@ -60,7 +60,6 @@ class Simulation:
         }
         self.call_bodies = {}  # By call id.
         self.query_bodies = {}  # By site and query id.
-        self.forged_commits = set()  # Pairs of a site and an attempt number.
         replica_counts = [*profile.site_replica_counts, *random.choices([1, 1, 3], k=spare_count)]
         self.sites = {
             name: self._create_site(name, replica_count, members)

@@ -99,9 +99,23 @@ def test_lost_records_keep_their_order_and_all_sites_only_behind_a_closed_gate(
     with expect_violation("the coordinator lacks 1 charges"):
         charges.check_site_is_recorded(model, SITE)
     for copy in reversed(copies):
-        coordinator_rollback.record_copy(model, copy, is_closed, may_be_forged=False)
-    coordinator_rollback.apply_copies(model, find_network=bool)
+        coordinator_rollback.record_copy(model, copy, is_closed)
+    coordinator_rollback.apply_copies(model, bool, sites_with_lost_time=set())
     assert get_spending(model) == expected_spending
+    assert len(model.get_logged_draws(OTHER_SITE)) == expected_count
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [(SITE, 1), (OTHER_SITE, 0)])
+def test_lost_record_omits_only_a_site_with_lost_time_that_has_not_reported_it(
+    name, expected_count
+):
+    model = create_model()
+    attempt, backup = add_attempt(model, "ben"), model.log.copy()
+    copy = decide_attempt(model, attempt)
+    charge_site(model, SITE)
+    coordinator_rollback.roll_back_log(model, backup, 0)
+    coordinator_rollback.record_copy(model, copy, is_closed=True)
+    coordinator_rollback.apply_copies(model, bool, sites_with_lost_time={name})
     assert len(model.get_logged_draws(OTHER_SITE)) == expected_count
 
 

@@ -11,5 +11,6 @@ The observers translate messages and committed log entries into calls of these c
     answers, refusals     what an analyst receives matches the request, or has a cause
     coordinator_rollback  what a coordinator must recover, with `lost_time`
 
-`limits` has every exemption from those checks. `docs/guarantees.md` states each.
+`limits` has the exemptions from those checks, except for what a rollback can lose, which is in
+`coordinator_rollback`, `lost_time` and `site`. `docs/guarantees.md` states each.
 """

@@ -72,12 +72,13 @@ def may_lack_schema(model, submission, version):
     return is_lost and (submission.schema_version < version or may_be_lost(model, submission))
 
 
-def record_copy(model, copy, is_closed, may_be_forged):
+def record_copy(model, copy, is_closed):
     """The log has a `CopiedDecision` from the sites of `copy.snapshots`."""
     record, attempt = copy.decision, model.attempts[copy.decision.attempt]
     for name in copy.snapshots:
         is_charged = attempt.get_draws(name) <= model.sites[name].charge_times_ms.keys()
         require(is_charged, f"P4: a repair charges {name} for attempt {attempt.number} alone")
+    may_be_forged = attempt.forging_sites.issuperset(copy.snapshots)
     if record.decision_number:
         is_authentic = record.sort_key in attempt.sort_keys and record.payer == attempt.call.analyst
         require(record.payer, f"P4: the repair of attempt {attempt.number} charges no quota")
@@ -98,18 +99,20 @@ def record_copy(model, copy, is_closed, may_be_forged):
         _charge_reporters(model, copy)
 
 
-def apply_copies(model, find_network):
+def apply_copies(model, find_network, sites_with_lost_time):
     """Before the gate opens, each record that was reported is applied in its first order."""
     copies, model.log.copies = model.log.copies, []
     for copy in sorted(copies, key=lambda item: (not item.decision.payer, item.decision.sort_key)):
         attempt = model.attempts[copy.decision.attempt]
-        if copy.decision.decision_number and find_network(copy.network_snapshot_id):
+        is_accounted = limits.is_accounted_by_steward(attempt, copy.snapshots, sites_with_lost_time)
+        if is_accounted or not copy.decision.decision_number:
+            _charge_reporters(model, copy)
+        elif find_network(copy.network_snapshot_id):
             charges.apply_decision(model, attempt)
-            continue
-        if copy.decision.decision_number:
+        else:
             has_cause = limits.may_lack_network_snapshot(model, attempt)
             require(has_cause, f"P8: the repair lacks the snapshots of attempt {attempt.number}")
-        _charge_reporters(model, copy)
+            _charge_reporters(model, copy)
 
 
 def _charge_reporters(model, copy):

@@ -1,4 +1,4 @@
-"""Every exemption from the checks. `docs/guarantees.md` states the limit behind each."""
+"""Exemptions from the checks. `docs/guarantees.md` states the limit behind each."""
 
 from math import inf
 
@@ -28,8 +28,16 @@ def list_cheated_draws(model, name):
 
 
 def is_withheld(model, release_id):
-    """After that, the release can stay without a document."""
-    return any(attempt.conflict_sites for attempt in model.list_attempts(release_id))
+    """Such a release can stay without a document, as can one whose only reporter cheats."""
+    return any(
+        attempt.conflict_sites
+        or (
+            attempt.forging_sites
+            and attempt.snapshots.keys()
+            <= attempt.forging_sites | model.get_dropped_sites(attempt.roster)
+        )
+        for attempt in model.list_attempts(release_id)
+    )
 
 
 def _may_have_lost_commit(model, name, attempt):
@@ -61,6 +69,11 @@ def list_draws_lost_by_both_sides(model, name):
     return set().union(
         *(item.get_draws(name) for item in attempts if is_lost_by_both_sides(model, name, item))
     )
+
+
+def is_accounted_by_steward(attempt, reporters, sites_with_lost_time):
+    """`site account` covers what a site has lost with the coordinator, so nobody charges it."""
+    return not sites_with_lost_time.isdisjoint(attempt.snapshots.keys() - reporters)
 
 
 def may_name_payer(model, attempt, reporters, may_be_forged, payer):

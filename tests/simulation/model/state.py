@@ -36,6 +36,7 @@ class Attempt:
     decided_ms: float = inf  # The latest time at which a log decided it.
     sort_keys: set = field(default_factory=set)  # Of each such decision's record.
     commit_times_ms: dict = field(default_factory=dict)  # By site: of its first sealed reply.
+    forging_sites: set = field(default_factory=set)  # They have altered its record in a report.
     conflict_sites: set = field(default_factory=set)  # A cheating coordinator called them.
 
     @property
