@@ -68,6 +68,7 @@ def copy_decisions(machine: CoordinatorMachine, command: CopyDecisions) -> None:
         if (dataset := machine.state.datasets[copied.dataset]).is_open:
             _apply_decision(machine, copied)
             continue
+        _recover_schema_version(machine, copied)  # A drop can precede the sweep.
         # One without a payer comes last, since it would make its draws free for the others.
         numbers = (not copied.decision.payer, *copied.decision.sort_key)
         content = encode(copied)
