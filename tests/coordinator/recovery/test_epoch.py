@@ -40,10 +40,6 @@ def assert_aborted_at_no_cost(coordinator, release_id):
     assert (account.charged, account.reserved) == (0, 0)
 
 
-def drop_last_site(coordinator):
-    coordinator.drop_site(LAST_SITE)
-
-
 def create_status(site):
     return site.application.reporter.create_status(site.application.machine, site.now_ms)
 
@@ -246,7 +242,7 @@ class TestOutcomes:
         with coordinator.withhold_calls(Commit, *SITE_NAMES[1:]):
             coordinator.settle_messages()
         coordinator.boot_from_disks(disks, True, LAST_SITE, is_cold_start=False)
-        drop_last_site(coordinator)
+        coordinator.drop_site(LAST_SITE)
         assert coordinator.get_unpublished_refusal(release_id) == "unavailable"
         finish_repair(coordinator)
         assert coordinator.read_document(release_id)
@@ -257,7 +253,7 @@ class TestOutcomes:
         with coordinator.withhold_calls(Commit, LAST_SITE):
             release_id = coordinator.apply_command(REQUEST).release_id
             disks = coordinator.copy_disks()
-            drop_last_site(coordinator)
+            coordinator.drop_site(LAST_SITE)
         assert coordinator.read_document(coordinator.request_release(PROBE_QUERIES[1]))
         coordinator.boot_from_disks(disks)
         finish_repair(coordinator)
@@ -312,7 +308,7 @@ class TestFence:
             coordinator.submit(replace(REQUEST, network_snapshot_id=bytes(32))).refusal == refusal
         )
         if is_dropped:
-            drop_last_site(coordinator)
+            coordinator.drop_site(LAST_SITE)
         else:
             coordinator.settle_messages()
         assert coordinator.submit(REQUEST).refusal is None
