@@ -54,7 +54,7 @@ Two differences from 0.8.0 remain, since each would need a branch in active code
 - A site can have aborted a decided attempt whose end the coordinator had yet to log. The coordinator's account of it is then the higher one, until `site restore`.
   Two states had that. The same applies if a site refuses a request that was open under 0.5.0 or earlier, which logged no votes.
 
-Version 0.6.0 superseded undecided attempts too, and its records do not tell them apart. One that is still unsettled is charged at its dropped site.
+Version 0.6.0 superseded undecided attempts too. Once the successor has ended, no record tells them apart, so an unsettled one is charged at its dropped site.
 
 ## Wrong guesses
 

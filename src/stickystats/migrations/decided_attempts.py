@@ -44,8 +44,15 @@ def charge_decided_attempts(machine: RecoveryMachine) -> dict[int, EndedAttempt]
         elif request.is_decided:
             machine.admission.ledger.publish(request)
             request.quota = QuotaReservation()
+    # Up to version 0.6.0, a drop superseded undecided attempts too.
+    requests = machine.state.requests.values()
+    undecided_numbers = {number for it in requests if not it.is_decided for number in it.supersedes}
     for name, site in machine.state.sites.items():
-        numbers = [it for it in site.unsettled_attempts if _was_decided(machine, site, it)]
+        numbers = [
+            number
+            for number in site.unsettled_attempts
+            if number not in undecided_numbers and _was_decided(machine, site, number)
+        ]
         for number in numbers:
             record = machine.archive.get_unsettled_attempt(number)
             ended.setdefault(number, EndedAttempt(record, set())).sites.add(name)

@@ -32,6 +32,7 @@ def test_superseded_request_of_version_0_6_0_is_decided_only_by_votes(rules_vers
     for rules_version in rules_versions:
         log.start_incarnation(rules_version)
     [request] = log.requests.values()
-    assert request.supersedes and bool(log.machine.admission.queue.decided) == has_votes
+    assert request.release_id != release_id and request.is_decided == has_votes
+    assert [log.dataset.accounts[site].charged > 0 for site in SITES] == [has_votes] * len(SITES)
     refusal = cancel_release(log, request.release_id)
     assert (refusal and refusal.code) == ("already_decided" if has_votes else None)
