@@ -79,8 +79,15 @@ def report_admission(site_count: int) -> None:
             ANALYST, DATASET, None, 1, parsed.definitions, parsed.costs, columns=parsed.columns
         )
         release_id, admit_ms = time_call(machine.admission.admit, command)
-        entry = commands.Publish(release_id, machine.state.requests[release_id].attempt, {}, b"")
-        times_ms.append((parse_ms, admit_ms, time_call(machine.apply, entry)[1]))
+        attempt = machine.state.requests[release_id].attempt
+        votes = ((release_id, attempt, b""),)
+        entries = [
+            commands.RecordVotes(b"", machine.state.log_sequence, 0, {}, votes),
+            commands.Publish(release_id, attempt, {}, b""),
+        ]
+        publish_ms = sum(time_call(machine.apply, entry)[1] for entry in entries)
+        assert not machine.state.requests
+        times_ms.append((parse_ms, admit_ms, publish_ms))
     means_us = (1000 * np.mean(times_ms, axis=0)).tolist()
     fields = dict(zip(("parse_us", "admit_us", "publish_us"), means_us, strict=True))
     print(format_line(f"admission.{site_count}", fields))

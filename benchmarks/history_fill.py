@@ -28,17 +28,25 @@ from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Entry
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.overlay import Overlay
+from stickystats.coordinator.commit.signatures import Signer
 from stickystats.coordinator.server.canonicalization import canonicalize_body
-from stickystats.coordinator.state.commands import Admit, Publish, Submission
+from stickystats.coordinator.state.commands import (
+    Admit,
+    Publish,
+    RecordVotes,
+    Submission,
+    decode_genesis,
+)
 from stickystats.coordinator.state.machine import CoordinatorMachine
 from stickystats.privacy.noise import sample_noise
 from stickystats.protocol.document import AssemblyJob, assemble_document, expand_document
 from stickystats.protocol.keys import decode_site_keys
-from stickystats.protocol.messages import Prepare, ReleaseRequest
+from stickystats.protocol.messages import DecisionRecord, Prepare, ReleaseRequest
 from stickystats.protocol.seal import Sealer, SiteValues, open_replies
 from stickystats.protocol.state_format import encode_state
 from stickystats.query.identity import get_release_id
 from stickystats.query.request import Pooling
+from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.records.database import DATABASE_NAME, RecordDatabase
 from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.commit.votes.requests import RequestValidator
@@ -223,10 +231,12 @@ def _create_releases(cluster_directory: Path, *arguments: Any) -> list[_Release]
     return _open_once(_Producer, cluster_directory).create_releases(*arguments)
 
 
-def _apply_at_site(cluster_directory: Path, name: str, entries: list[PrepareAttempt]) -> None:
+def _apply_at_site(
+    cluster_directory: Path, name: str, entries: list[tuple[PrepareAttempt, DecisionRecord]]
+) -> None:
     group = _open_once(OfflineGroup, cluster_directory, name)
-    for entry in entries:
-        commit = CommitAttempt(entry.time_ms, DATASET, entry.attempt)
+    for entry, decision in entries:
+        commit = CommitAttempt(entry.time_ms, DATASET, entry.attempt, decision)
         group.apply_entry(AttemptBatch(entry.time_ms, b"", (entry, commit)))
 
 
@@ -248,15 +258,20 @@ def _generate_batches(
             pool.shutdown(cancel_futures=True)
 
 
-def _publish_release(coordinator: OfflineGroup, origin: bytes, release: _Release) -> int | None:
-    """Return the attempt number, or None if the release was already saved."""
+def _publish_release(
+    coordinator: OfflineGroup, origin: bytes, release: _Release
+) -> DecisionRecord | None:
+    """Return the decision, or None if the release was already saved."""
     state = coordinator.machine.state
     sequence = state.sessions[origin].floor + 1 if origin in state.sessions else 1
     coordinator.apply_entry(Submission(origin, sequence, sequence, _get_time_ms(), release.command))
     if (request := state.requests.get(release.release_id)) is None:
         return None
+    votes = ((release.release_id, request.attempt, b""),)
+    coordinator.apply_entry(RecordVotes(b"", state.log_sequence, _get_time_ms(), {}, votes))
     coordinator.apply_entry(Publish(release.release_id, request.attempt, {}, release.document))
-    return request.attempt
+    assert request.decision is not None and release.release_id not in state.requests
+    return request.decision
 
 
 def fill_history(
@@ -268,6 +283,7 @@ def fill_history(
     """
     coordinator, origin = OfflineGroup(directory, "coordinator"), os.urandom(16)
     state = coordinator.machine.state
+    signer = Signer(decode_genesis(read_genesis(coordinator.config.genesis_file)))
     network = coordinator.machine.archive.get_network(state.datasets[DATASET].network_snapshot_id)
     with ExitStack() as stack:
         pools = {name: stack.enter_context(create_pool(1)) for name in network.record.sites}
@@ -279,13 +295,13 @@ def fill_history(
         while (previous_size := state.catalogue_size) < release_count:
             published = []
             for release in next(batches)[: release_count - previous_size]:
-                if attempt := _publish_release(coordinator, origin, release):
-                    published.append((attempt, release.prepares))
+                if decision := _publish_release(coordinator, origin, release):
+                    published.append((signer.sign_decision(decision), release.prepares))
                     yield release.sample
             for index, (name, pool) in enumerate(pools.items()):
                 entries = [
-                    replace(prepares[index], attempt=attempt, floor=attempt)
-                    for attempt, prepares in published
+                    (replace(prepares[index], attempt=item.attempt, floor=item.attempt), item)
+                    for item, prepares in published
                 ]
                 futures.append(pool.submit(_apply_at_site, directory, name, entries))
             while len(futures) > MAX_QUEUED_SITE_JOBS * len(pools):
