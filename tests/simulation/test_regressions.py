@@ -53,18 +53,41 @@ def test_request_that_shares_a_draw_waits_while_more_is_reserved_than_remains():
     assert isinstance(request, Request) and request.attempt == 0
 
 
-def test_site_that_is_dropped_after_the_decision_is_charged_and_gets_the_commit_later():
-    coordinator = HonestCoordinator()
-    release_id = coordinator.admit_request(FIRST).release_id
-    machine, dropped = coordinator.application.machine, coordinator.sites["site-c"]
-    number = machine.get_release(release_id).attempt
-    dropped.send_calls(create_prepare(number, [FIRST]))
+def drop_site_after_decision(coordinator, release_id):
+    """Only site-c lacks the commit."""
+    number = coordinator.application.machine.get_release(release_id).attempt
+    coordinator.sites["site-c"].send_calls(create_prepare(number, [FIRST]))
     coordinator.exchange_messages(500, "site-c")
     coordinator.answer_call("site-c", number, messages.Votes({}))
     coordinator.submit(ProposeRoster(DATASET, ("site-a", "site-b")))
     for name in ("site-a", "site-b"):
         coordinator.sites[name].submit(PinRoster(DATASET, create_roster(["site-a", "site-b"], 2)))
     coordinator.exchange_messages(1000, "site-c")
+
+
+def test_deposed_leader_does_not_abort_an_unpublished_release():
+    """Site-a has forgotten the attempt and refuses its prepare, while site-c is still prepared."""
+    coordinator, deposed = HonestCoordinator(), HonestCoordinator()
+    release_id = coordinator.admit_request(FIRST).release_id
+    assert deposed.admit_request(FIRST).release_id == release_id
+    deposed.restart()  # So that the two leaders' call ids differ.
+    deposed.flush()
+    deposed.sites = coordinator.sites
+    deposed.propose = deposed.request_read = lambda argument: None  # It has no quorum.
+    drop_site_after_decision(coordinator, release_id)
+    coordinator.admit_request(SECOND)  # Its prepare raises the floor.
+    coordinator.exchange_messages(1000, "site-c")
+    deposed.exchange_messages(1000)
+    for _ in range(5):
+        coordinator.exchange_messages(1000)
+    assert isinstance(coordinator.application.machine.get_release(release_id), Saved)
+
+
+def test_site_that_is_dropped_after_the_decision_is_charged_and_gets_the_commit_later():
+    coordinator = HonestCoordinator()
+    release_id = coordinator.admit_request(FIRST).release_id
+    machine, dropped = coordinator.application.machine, coordinator.sites["site-c"]
+    drop_site_after_decision(coordinator, release_id)
     assert isinstance(machine.get_release(release_id), Unpublished)
     account = machine.state.datasets[DATASET].accounts["site-c"]
     assert (account.charged, account.reserved) == (dropped.dataset.reserved, 0)

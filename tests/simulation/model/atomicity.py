@@ -20,10 +20,10 @@ def check_commit_call(attempt, record):
 
 
 def check_abort_call(model, number):
+    """A deposed leader can abort a decided attempt, which matters only if a site obeys."""
     attempt = model.attempts.get(number)
     has_cause = number in model.withdrawn_numbers or (attempt and attempt.no_sites)
     require(has_cause, f"P2: abort of attempt {number} without a no or a withdrawal")
-    check_outcome(model, number, None)
 
 
 def check_outcome(model, number, record):
