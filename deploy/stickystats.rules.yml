@@ -53,6 +53,27 @@ groups:
         annotations:
           summary: "{{ $labels.group }} serves {{ $labels.dataset }} without checking an export."
 
+      - alert: StickystatsDiskLow
+        expr: max by (group, replica) (stickystats_disk_free_bytes / stickystats_disk_size_bytes) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 10% of the disk of {{ $labels.replica }} is free."
+
+      - alert: StickystatsDiskFilling
+        expr: max by (group, replica) (predict_linear(stickystats_disk_free_bytes[6h], 2 * 86400)) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At its recent rate, the disk of {{ $labels.replica }} is full within two days."
+
+      - alert: StickystatsGroupDiskFull
+        expr: max by (group) (stickystats_is_group_disk_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No majority of {{ $labels.group }} has disk space, so it accepts no new release."
+
       - alert: StickystatsReplicaSlow
         expr: min by (group, scored_replica) (stickystats_replica_score_seconds) > 0.04
         for: 10m

@@ -61,6 +61,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [choice-of-leader.md](choice-of-leader.md) | Comparing a leader with its peers, and the wrong guesses about overload |
 | [congestion-control.md](congestion-control.md) | Why large replies were slow, and BBR's stall every 10 s |
 | [failover-latency.md](failover-latency.md) | What set the slowest requests during faults, and etcd under the same faults |
+| [full-disks.md](full-disks.md) | Refusing new work below a reserve, a reserve file, and writes that wait for space |
 | [leader-under-load.md](leader-under-load.md) | Slowness that follows the leadership, site leaders at 1,000 sites, and the probes' cost |
 | [partitions.md](partitions.md) | Hand-overs and elections over long, lossy paths |
 | [record-storage.md](record-storage.md) | Blocks of records, a filter of absent keys, and the scrub |

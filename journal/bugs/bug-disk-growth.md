@@ -2,7 +2,7 @@
 
 **Found by** reading the code and the journal (a model). **Open, except for `damaged/`.**
 
-**How it shows.** These records cost no budget, and a replica exits when its disk is full.
+**How it shows.** These records cost no budget, and a group [accepts no new release](../full-disks.md) once its disks are full.
 
 | Who | Grows | Limit on the rate |
 |---|---|---|

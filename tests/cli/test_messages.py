@@ -67,7 +67,7 @@ def test_restore_plan_has_one_line_per_change(tmp_path, monkeypatch, capsys):
 
 
 def test_progress_line_is_escaped(capsys):
-    print_progress(SimpleNamespace(id="0" * 64, waiting_for=[TEXT]))
+    print_progress(SimpleNamespace(id="0" * 64, waiting_for=[TEXT], reasons={}))
     assert_escaped(capsys.readouterr().err)
 
 

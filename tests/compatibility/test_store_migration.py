@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from stickystats.filesystem.reserved_space import RESERVED_SPACE_BYTES
 from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server.storage.store_sync import StoreSync
 from stickystats.site.server.storage.stores import StoreDirectory, UnverifiedStore
@@ -23,7 +24,6 @@ from stickystats.store.build.migration import (
 )
 from stickystats.store.build.output import StoreOutput
 from stickystats.store.build.unverified_stores import accept_store, compute_row_checksum
-from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.manifest import (
     MANIFEST_NAME,
     STORE_FORMAT,

@@ -38,7 +38,7 @@ from tests.faults.processes import create_process_pool
 from tests.faults.record import NETWORK, Call, Estimate, Failure, Fault, Json, Record
 from tests.support import oracle
 
-_PENDING_FIELDS = {"id", "status", "waiting_for"}
+_PENDING_FIELDS = {"id", "status", "waiting_for", "reasons"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites", "earlier"}
 _EXPECTED_STATUSES = {0, 200, 202, 308, 409, 429, 503}
 _COLD_START_FAULTS = ("reboot_group", "cut_power", "lose_copy", *COORDINATOR_ROLLBACKS)

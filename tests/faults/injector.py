@@ -16,7 +16,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -36,7 +36,7 @@ from tests.faults.relay import route_through_relays
 from tests.faults.rosters import Operator
 from tests.faults.stewards import change_source, raise_budget
 from tests.faults.throttle import pause_processes, signal_processes, throttle_process_trees
-from tests.faults.volumes import move_to_image, move_to_tmpfs
+from tests.faults.volumes import move_to_image, move_to_tmpfs, set_free_space, take_reserve_file
 from tests.support.network import Network, run_command, wait_until
 from tests.support.recovery import roll_back_group, save_group, wait_until_stopped
 
@@ -492,24 +492,52 @@ def _damage_random_file(directory: Path, pattern: str, source: random.Random) ->
 
 @contextmanager
 def fill_disk(injector: Injector, group: str) -> Iterator[list[str]]:
-    """Run a replica on a full tmpfs or, without the right to mount, under RLIMIT_FSIZE."""
-    network, node = injector.network, injector.select_node(group)
-    directory = network.get_data_directory(node)
-    network.kill_node(node)
-    with move_to_tmpfs(directory) as is_mounted:
+    yield _run_on_full_disks(injector, group, [injector.select_node(group)])
+
+
+@contextmanager
+def fill_group_disks(injector: Injector, group: str) -> Iterator[list[str]]:
+    steward = injector.stewards.get(group)
+    with steward.action_lock if steward else nullcontext():  # A publication would be refused.
+        nodes = _run_on_full_disks(injector, group, injector.network.get_names(group))
+    yield nodes
+
+
+def _run_on_full_disks(injector: Injector, group: str, nodes: list[str]) -> list[str]:
+    """Leave `nodes` no free byte, and then no reserve file either. They must resume by themselves.
+
+    Without the right to mount a tmpfs, they run under RLIMIT_FSIZE instead, which ends them.
+    """
+    network = injector.network
+    directories = list(map(network.get_data_directory, nodes))
+    network.kill_node(*nodes)
+    with ExitStack() as volumes:
+        are_mounted = [volumes.enter_context(move_to_tmpfs(path)) for path in directories]
+        volumes.callback(network.kill_node, *nodes)
         injector.start_group(group)
-        with suppress(OSError):  # ENOSPC, or the leader changed again.
-            if is_mounted:
-                with (directory / "filler").open("wb", buffering=0) as file:
-                    while file.write(bytes(1 << 20)):
-                        pass
-            else:
-                resource.prlimit(network.get_pid(node), resource.RLIMIT_FSIZE, (8192, 8192))
-        with suppress(TimeoutError):  # Writes into allocated blocks still succeed.
-            wait_until(lambda: network.get_pid(node) is None, timeout_s=8)
-        network.kill_node(node)
-        (directory / "filler").unlink(missing_ok=True)
-    yield [node]
+        pids = list(map(network.get_pid, nodes))
+        if not all(are_mounted):
+            for pid in pids:
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (8192, 8192))
+            with suppress(TimeoutError):
+                wait_until(lambda: not any(map(network.get_pid, nodes)), timeout_s=8)
+            return nodes
+        for take_space in (partial(set_free_space, free_bytes=0), take_reserve_file):
+            for directory in directories:
+                take_space(directory)
+            time.sleep(FAULT_DURATION_RANGE_S[1])
+            injector.wait_randomly()
+        for directory in directories:
+            set_free_space(directory, None)
+        if list(map(network.get_pid, nodes)) != pids:
+            raise RuntimeError(f"one of {nodes} exited on a full disk")
+
+        def has_resumed() -> bool:
+            statuses = get_cluster_status(network.directory / group)
+            return all(status.details.get("disk_level") == "ok" for status in statuses)
+
+        wait_until(has_resumed, RECOVERY_TIMEOUT_S, f"{group} has noticed its free space")
+    return nodes
 
 
 @contextmanager
@@ -610,6 +638,7 @@ FAULTS: dict[str, Callable] = {
     "damage_database": partial(damage_file, "records.sqlite*"),
     "damage_stores": damage_stores,
     "fill_disk": fill_disk,
+    "fill_group_disks": fill_group_disks,
     "cut_power": cut_power,
     "lose_location": lose_location,
     "partition_site": partition_site,

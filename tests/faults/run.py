@@ -45,11 +45,13 @@ from tests.faults.record import (
     read_record,
 )
 from tests.faults.recorder import ACTION_NAMES, SOURCES_NAME, Options, Recorder
+from tests.faults.volumes import can_mount_tmpfs
 from tests.support.network import Network, start_network
 from tests.support.organisations import add_site
 
 RECORD_NAME = "record"
 LONG_FAULTS = BACKUP_FAULTS | DEPLOYMENT_FAULTS
+FILLING_FAULTS = {"fill_disk", "fill_group_disks"}
 MAX_PRINTED_VIOLATIONS = 5
 CALL_FAULT_RATE = 0.005
 REPLICA_COUNT = 3
@@ -77,7 +79,8 @@ def record_local_run(
         ) as network,
     ):
         options = replace(options, private_directories={SOURCE_HOLDER: private_directory})
-        network.check_exceptions = "fill_disk" not in faults  # A failed write ends a replica.
+        # Without the right to mount, these faults make writes fail, which ends a replica.
+        network.check_exceptions = can_mount_tmpfs() or not FILLING_FAULTS & set(faults)
         groups = [*network.sites, *join_sites(network, 1), COORDINATOR_GROUP]
         record_run(network, groups, directory, options, faults, fault_interval_s)
     return directory / RECORD_NAME

@@ -7,8 +7,10 @@ import struct
 import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+from stickystats.runtime.disk_reserve import RESERVE_FILE_NAME
 
 SMALL_DISK_SIZE = "256m"
 IMAGE_SIZE_BYTES = 1 << 30  # The file is sparse.
@@ -45,6 +47,36 @@ def _move_to_mount(directory: Path, *mount_arguments: str | Path) -> Iterator[bo
 def move_to_tmpfs(directory: Path):
     options = f"size={SMALL_DISK_SIZE},mode=0700"
     return _move_to_mount(directory, "-t", "tmpfs", "-o", options, "tmpfs")
+
+
+def can_mount_tmpfs() -> bool:
+    with tempfile.TemporaryDirectory() as name:
+        (directory := Path(name, "data")).mkdir()
+        with move_to_tmpfs(directory) as is_mounted:
+            return is_mounted
+
+
+def set_free_space(directory: Path, free_bytes: int | None) -> None:
+    """Take all but `free_bytes` of the mount `directory`, as another program would.
+
+    With `None`, return what was taken.
+    """
+    assert directory.is_mount(), f"{directory} is not a file system of its own"
+    if free_bytes is None:
+        for path in directory.glob("filler*"):
+            path.unlink()
+        return
+    path = directory / "filler"
+    with path.open("ab", buffering=0) as file, suppress(OSError):
+        while (excess_bytes := shutil.disk_usage(directory).free - free_bytes) > 0:
+            os.posix_fallocate(file.fileno(), path.stat().st_size, min(excess_bytes, 1 << 20))
+
+
+def take_reserve_file(directory: Path) -> None:
+    """Leave the replica in `directory` no space at all, as if it had used up its reserve file."""
+    set_free_space(directory, 0)
+    # A rename frees no block, which the replica could take back.
+    next(directory.rglob(RESERVE_FILE_NAME)).rename(directory / "filler-reserve")
 
 
 @contextmanager

@@ -17,6 +17,7 @@ from stickystats.cluster.provisioning.groups import create_site_directory
 from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.consensus.errors import DamagedState, RestartRequired
 from stickystats.consensus.settings import Settings
+from stickystats.consensus.storage.disk import DiskLevel
 from stickystats.runtime import host as host_module
 from stickystats.runtime.config import load_group_config, load_node_config
 from stickystats.runtime.host import Host
@@ -224,12 +225,18 @@ async def start_new_segments(group):
 
 
 def redirect_open_segments(group, device_path):
-    """Replace the file behind each log thread's descriptor with `device_path`."""
+    """Replace the file behind each log thread's descriptor with `device_path`.
+
+    Return the replaced paths, by descriptor.
+    """
+    paths = {}
     with open(device_path, "wb") as device:
         for link in Path("/proc/self/fd").iterdir():
             with suppress(FileNotFoundError):  # The descriptor was closed after the listing.
-                if link.readlink().match(f"{group.directory.resolve()}/*/data/log/*.log"):
+                if (path := link.readlink()).match(f"{group.directory.resolve()}/*/data/log/*.log"):
                     os.dup2(device.fileno(), int(link.name), inheritable=False)
+                    paths[int(link.name)] = path
+    return paths
 
 
 async def redirect_new_segments(group, device_path):
@@ -263,9 +270,24 @@ async def test_failed_sync_of_a_new_segment_stops_the_host_before_the_entry_coun
 
 
 @use_group
-async def test_failed_write_stops_the_host_before_the_entry_counts(group):
-    await redirect_new_segments(group, "/dev/full")
-    await check_failed_entry(group, errno.ENOSPC)
+async def test_write_without_space_waits_and_the_entry_counts_only_after_it(group):
+    await start_new_segments(group)
+    await group.commit([b"opens the segment"])
+    paths, hosts = redirect_open_segments(group, "/dev/full"), list(group.hosts.values())
+    leader = group.hosts[await group.get_leader()]
+    leader.deliver_input(leader.group.propose, b"waits for space")
+    await wait_until(lambda: all(host.group.disk_level == DiskLevel.EXHAUSTED for host in hosts))
+    assert all(host.application.command_count == len(group.commands) for host in hosts)
+    assert not any(map(is_durable, hosts))
+    for descriptor, path in paths.items():
+        with path.open("r+b") as file:
+            os.dup2(file.fileno(), descriptor, inheritable=False)
+    group.commands.append(b"waits for space")
+    await group.commit([b"follows it"])
+    await wait_until(lambda: all(host.get_status()["disk_level"] == "ok" for host in hosts))
+    await group.stop("a")
+    group.start("a")
+    assert group.hosts["a"].get_state() == "follower"  # Its log has all that it acknowledged.
 
 
 @use_group

@@ -10,7 +10,7 @@ from random import Random
 import pytest
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.consensus.storage.disk import get_first_revision
+from stickystats.consensus.storage.disk import NoSpace, get_first_revision
 from stickystats.runtime.records import key_filter, pending_keys
 from tests.support.records import (
     create_ascending_records,
@@ -104,11 +104,30 @@ def test_full_disk_is_not_damage_and_keeps_the_last_checkpoint(tmp_path):
             try:
                 write_records(database, index + 1, create_records(index + 1))
                 index += 1
-            except OSError as error:
+            except NoSpace as error:
                 assert "disk is full" in str(error)
                 failure_count += 1
         assert check_database(tmp_path) == index
     assert not errors and failure_count > 5 and index > 5
+
+
+def test_write_that_lacked_space_succeeds_when_it_is_repeated(tmp_path):
+    failure_count = 0
+    with create_database(tmp_path) as database:
+        database.open()
+        for index in range(1, 30):
+            for free_page_count in itertools.count():
+                (page_count,) = database._writer.execute("PRAGMA page_count").fetchone()
+                database._writer.execute(f"PRAGMA max_page_count = {page_count + free_page_count}")
+                try:
+                    if index % 5:
+                        write_records(database, index, create_records(index))
+                    else:
+                        install_records(database, index)
+                    break
+                except NoSpace:
+                    failure_count += 1
+    assert check_database(tmp_path) == 29 and failure_count > 29
 
 
 def test_reads_and_scrubs_during_checkpoints_miss_no_key(tmp_path):

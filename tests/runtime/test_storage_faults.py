@@ -32,11 +32,12 @@ def server(tmp_path_factory):
 def boot_replica(directory, has_peers):
     """The files stay open until the process ends, so the database keeps its WAL."""
     config = SimpleNamespace(
+        role="site",
         data_directory=directory / "data",
         genesis_file=directory / "genesis",
         witness_path=directory / "witness",
     )
-    disk = open_disk(config, ExitStack(), lambda error: None)
+    disk, _ = open_disk(config, ExitStack(), lambda error: None)
     names = "abc" if has_peers else "a"
     replica = Replica("a", names, disk, HashChain, settings=SETTINGS, random=Random(), now_ms=0)
     run_disk_jobs(replica)

@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 from stickystats.consensus.interface import Peer
+from stickystats.consensus.storage.disk import DiskLevel
 from stickystats.coordinator.commit.coordinator import Coordinator
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol import messages
@@ -36,6 +37,7 @@ class DirectGroup:
 
     term, leader_name, is_trusted, peer_names = 1, "leader", True, ()
     protocol_version = MAX_PROTOCOL_VERSION
+    disk_level = DiskLevel.OK
 
     def __init__(self, create_application):
         self.records = MemoryRecords()

@@ -11,6 +11,7 @@ from stickystats.consensus.interface import Peer
 from stickystats.consensus.leadership.paths import PATH_PREFIX
 from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.replica import Replica
+from stickystats.consensus.storage.disk import NoSpace
 from stickystats.protocol.messages import COORDINATOR_GROUP
 from stickystats.versions import MAX_PROTOCOL_VERSION
 from tests.simulation.history import History
@@ -22,6 +23,7 @@ EPOCH_MS = 1_800_000_000_000
 NOTIFICATION_DELAY_MS = 0.05
 MAX_DUPLICATE_DELAY_MS = 1500
 SYNC_MS = 2
+NO_SPACE_RETRY_MS = 200
 PROCESS_FAILURES = (SimulatedCrash, OSError, DamagedState)
 
 
@@ -286,6 +288,9 @@ class Node:
             return
         try:
             result = job.run()
+        except NoSpace:
+            self._world.counters["log write waited for space"] += 1
+            return self._scheduler.schedule(NO_SPACE_RETRY_MS, self._run_job, replica, job)
         except PROCESS_FAILURES as error:
             return self._handle_failure(error)
 

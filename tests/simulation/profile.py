@@ -80,6 +80,7 @@ class Profile:
     has_events: bool = False
     cancellation_rate: float = 0
     has_sessions: bool = False
+    has_full_disks: bool = False
     has_library: bool = False  # Analysts save cohorts, and the operator sets the default margin.
     repair_interval_ms: float = 0  # If set, each steward requests repairs at random times.
     key_rate: float = 0.25  # The share of requests with an idempotency key.
@@ -386,6 +387,7 @@ PRESETS["keys_with_rollback"] = PRESETS["keys"] | {
     "roster_changes": ("drop",),
 }
 PRESETS["cancellations_with_rollback"] = PRESETS["coordinator_rollback"] | PRESETS["cancellations"]
+PRESETS["full_disks"] = {"has_full_disks": True, "cancellation_rate": 0.2, "duration_ms": 8000}
 PRESETS["library"] = {"has_library": True}
 _ROLLBACK_PAIRS = {
     "coordinator_and_site": ("coordinator", "site"),

@@ -11,6 +11,7 @@ from tests.simulation.analysts import ANALYST_NAMES
 from tests.simulation.datasets import DatasetRun
 from tests.simulation.faults import Faults
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, SECOND_DATASET
+from tests.simulation.full_disks import fill_disks
 from tests.simulation.groups import CoordinatorGroup, SiteGroup
 from tests.simulation.hosts import Network
 from tests.simulation.library import start_authors
@@ -170,6 +171,8 @@ class Simulation:
             self.start_work(self._operator.change_rosters())
         if profile.has_sessions:
             start_users(self)
+        if profile.has_full_disks:
+            self.start_work(fill_disks(self))
         if profile.has_library:
             start_authors(self)
         if profile.upgrades_replicas:

@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from stickystats.consensus.errors import UnsupportedFormat
+from stickystats.filesystem.reserved_space import RESERVED_SPACE_BYTES
 from stickystats.query.schema.model import parse_schema
 from stickystats.site.commit.sources.store_copies import StoreKey
 from stickystats.site.server.storage import stores as stores_module
 from stickystats.site.server.storage.stores import StoreDirectory, StoreUnavailable
 from stickystats.store import source_files
-from stickystats.store.disk_space import RESERVED_SPACE_BYTES
 from stickystats.store.options import LoadError
 from tests.store.test_source_files import deny_access
 from tests.support.ages import SCHEMA_TEXT, corrupt_store, write_rows

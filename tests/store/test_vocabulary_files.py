@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from stickystats.filesystem.reserved_space import RESERVED_SPACE_BYTES
 from stickystats.ingest.vocabulary.build import build_vocabulary
 from stickystats.query.events.vocabulary import VocabularyUnavailable
-from stickystats.store import disk_space
 from stickystats.store.vocabulary import reader
 from stickystats.store.vocabulary.blocks import HEADER_INDEX, open_complete_file
 from stickystats.store.vocabulary.directory import VocabularyDirectory
@@ -118,7 +118,7 @@ def limit_free_space(monkeypatch, directory, usable_bytes):
 
     def get_usage(_):
         used_bytes = sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
-        free_bytes = disk_space.RESERVED_SPACE_BYTES + usable_bytes - used_bytes
+        free_bytes = RESERVED_SPACE_BYTES + usable_bytes - used_bytes
         return SimpleNamespace(total=1 << 40, free=free_bytes)
 
     monkeypatch.setattr(shutil, "disk_usage", get_usage)

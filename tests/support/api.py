@@ -34,7 +34,8 @@ def check_pending(response):
     """Assert that `response` is a 202 with no value in it, and return its fields."""
     assert response.status == 202, response.body
     pending = response.json()
-    assert pending.keys() == {"id", "status", "waiting_for"} and pending["status"] == "pending"
+    assert pending.keys() - {"reasons"} == {"id", "status", "waiting_for"}
+    assert pending["status"] == "pending"
     assert response.headers["Location"] == f"/v1/releases/{pending['id']}"
     return pending
 

@@ -9,7 +9,7 @@ import errno
 from dataclasses import dataclass, field, replace
 
 from stickystats.consensus.errors import DamagedState
-from stickystats.consensus.storage.disk import Disk, get_first_revision
+from stickystats.consensus.storage.disk import Disk, DiskLevel, NoSpace, get_first_revision
 
 
 class SimulatedCrash(BaseException):
@@ -40,10 +40,14 @@ class MemoryDisk:
         self.set_aside_count = 0
         self.fail_after = None  # the number of writes that succeed before one is interrupted
         self.on_unsynced_write = None  # if set, the next log write calls it and crashes unsynced
-        self.failure = SimulatedCrash  # or `OSError`, for a full disk or a failed sync
+        self.failure = SimulatedCrash  # or `OSError`, for a failed write or sync
+        # From `CRITICAL` on, the database has no space. At `EXHAUSTED`, the log has none either.
+        self.level = DiskLevel.OK
 
     def open(self):
-        return Disk(MemorySegments(self), MemoryDatabase(self), MemoryWitness(self))
+        return Disk(
+            MemorySegments(self), MemoryDatabase(self), MemoryWitness(self), lambda: self.level
+        )
 
     def copy_files(self):
         return self.files.copy()
@@ -79,6 +83,10 @@ class MemoryDisk:
         else:
             files.is_marked_damaged = True
 
+    def check_space(self, failing_level):
+        if self.level >= failing_level:
+            raise NoSpace(errno.ENOSPC, "simulated full disk")
+
     def perform_write(self, write, interrupted_write=None):
         """Run `write`. If interrupted, it has no effect, its full effect or a partial one."""
         if self.fail_after is None or self.fail_after > 0:
@@ -88,7 +96,7 @@ class MemoryDisk:
             return
         self.fail_after = None
         self.random.choice([lambda: None, write, interrupted_write or write])()
-        raise self.failure(errno.ENOSPC, "simulated disk failure")
+        raise self.failure(errno.EIO, "simulated disk failure")
 
 
 class MemorySegments:
@@ -107,6 +115,7 @@ class MemorySegments:
         segments = self._files.segments
         previous = segments.get(number, b"")
         assert len(previous) == offset
+        self._disk.check_space(DiskLevel.EXHAUSTED)
 
         def write_unsynced():
             size_bytes = self._disk.random.choice(
@@ -196,6 +205,7 @@ class MemoryDatabase:
         self._pinned_rows = self._files.rows if is_pinned else None
 
     def write_checkpoint(self, checkpoint, rows):
+        self._disk.check_space(DiskLevel.CRITICAL)
         merged_rows = self._files.rows | {row.key: row for row in rows}
         self._update_files(checkpoint=checkpoint, rows=merged_rows, staged_rows=())
 
@@ -210,6 +220,7 @@ class MemoryDatabase:
         return chunk, self._files.checkpoint
 
     def stage_rows(self, first_revision, rows):
+        self._disk.check_space(DiskLevel.CRITICAL)
         files = self._files
         assert not files.checkpoint or first_revision >= get_first_revision(
             files.checkpoint.index + 1

@@ -13,7 +13,7 @@ from stickystats.consensus.leadership.probes import Readings
 from stickystats.consensus.messages import decode_message
 from stickystats.consensus.replica import Replica
 from stickystats.consensus.settings import Settings
-from stickystats.consensus.storage.disk import DiskJob
+from stickystats.consensus.storage.disk import DiskJob, NoSpace
 from tests.support.memory_disk import MemoryDisk, SimulatedCrash
 
 # Small bounds, so that a few commands cause checkpoints, compaction and multi-chunk transfers.
@@ -304,6 +304,10 @@ class RaftCluster:
     def _run_job(self, node, job):
         try:
             result = job.run()
+        except NoSpace:  # The host repeats the log write.
+            replica = node.replica
+            self.schedule(200, lambda: node.replica is replica and self._run_job(node, job))
+            return
         except (SimulatedCrash, OSError, DamagedState) as error:
             self._handle_failure(node, error)
             return

@@ -38,6 +38,7 @@ from stickystats.client.errors import (
     RolledBack,
     Unavailable,
     UnsupportedFormat,
+    describe_delays,
 )
 from stickystats.client.library import CodeSets, Cohorts
 from stickystats.client.names import RequestedStatistic, match_statistics
@@ -87,7 +88,7 @@ ProgressCallback = Callable[[Pending], None]
 
 def print_progress(pending: Pending) -> None:
     """The default progress callback: one line on standard error."""
-    sites = ", ".join(pending.waiting_for) or "the coordinator"
+    sites = describe_delays(pending.waiting_for, pending.reasons) or "the coordinator"
     print(format_value(f"release {pending.id} is waiting for {sites}"), file=sys.stderr)
 
 
@@ -518,7 +519,9 @@ class Client:
                     continue
                 # Without the release's id, the caller could only request it again.
                 if deadline_s <= max(retry_deadline_s, time.monotonic()):
-                    raise ReleasePending(pending.id, pending.waiting_for) from error
+                    raise ReleasePending(
+                        pending.id, pending.waiting_for, pending.reasons
+                    ) from error
                 advice = f"release {pending.id} was pending, and `get_release` resumes the wait"
                 error.release_id, error.args = pending.id, (f"{error}; {advice}",)
                 raise
@@ -543,7 +546,7 @@ class Client:
             pending = _decode_response(response, Pending)  # 202, or 308 for a superseded id
             if response.status == 202:
                 if time.monotonic() >= deadline_s:
-                    raise ReleasePending(pending.id, pending.waiting_for)
+                    raise ReleasePending(pending.id, pending.waiting_for, pending.reasons)
                 if self.on_progress is not None and pending != reported:
                     self.on_progress(pending)
                 reported = pending

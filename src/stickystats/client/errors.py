@@ -1,6 +1,6 @@
 """The client's exceptions: one class per problem `code` of the HTTP API."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from importlib import import_module
 from typing import Any
@@ -39,16 +39,25 @@ class MissingDependency(ClientError, ImportError):
     """A package of the optional extra `analysis` is not installed."""
 
 
+def describe_delays(sites: Sequence[str], reasons: Mapping[str, str]) -> str:
+    names = dict.fromkeys((*sites, *reasons))
+    return ", ".join(f"{name} ({reasons[name]})" if name in reasons else name for name in names)
+
+
 class ReleasePending(ClientError):
     """The timeout expired. The request is durable; `get_release(release_id)` resumes the wait."""
 
-    def __init__(self, release_id: str, waiting_for: Sequence[str]) -> None:
+    def __init__(
+        self, release_id: str, waiting_for: Sequence[str], reasons: Mapping[str, str] = {}
+    ) -> None:
         super().__init__(release_id, tuple(waiting_for))
         self.release_id = release_id
         self.waiting_for = tuple(waiting_for)
+        self.reasons = dict(reasons)
 
     def __str__(self) -> str:
-        sites = f", waiting for {', '.join(self.waiting_for)}" if self.waiting_for else ""
+        sites = describe_delays(self.waiting_for, self.reasons)
+        sites = sites and f", waiting for {sites}"
         return f"release {self.release_id} is pending{sites}; it finishes without the client"
 
 

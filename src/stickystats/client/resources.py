@@ -14,6 +14,7 @@ class Pending(msgspec.Struct, frozen=True):
 
     id: str
     waiting_for: tuple[str, ...]
+    reasons: dict[str, str] = {}  # By site, or "coordinator": its state, such as "disk_full".
 
 
 class ApproximateBudget(msgspec.Struct, frozen=True):

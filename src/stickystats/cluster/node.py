@@ -38,6 +38,7 @@ from stickystats.runtime.config import (
     parse_address,
     write_config,
 )
+from stickystats.runtime.disk_reserve import NO_SPACE_ERRORS, wait_for_boot_space
 from stickystats.runtime.genesis import read_genesis
 from stickystats.runtime.logs import configure_logging
 from stickystats.runtime.memory import use_single_arena
@@ -118,9 +119,13 @@ def run_node(config_path: Path, overrides_quorum: bool = False) -> int:
         time.sleep(RESTART_DELAY_S)
         restart = Restart()
     except Exception as error:
-        is_expected = isinstance(error, ConfigError | UnsupportedFormat)
-        logger.critical("replica failed: %s", format_error(error), exc_info=not is_expected)
-        return NO_RESTART_STATUS if isinstance(error, OriginalStillRunning) else 1
+        if not (isinstance(error, OSError) and error.errno in NO_SPACE_ERRORS):
+            is_expected = isinstance(error, ConfigError | UnsupportedFormat)
+            logger.critical("replica failed: %s", format_error(error), exc_info=not is_expected)
+            return NO_RESTART_STATUS if isinstance(error, OriginalStillRunning) else 1
+        logger.error("waiting for disk space, to restart: %s", format_error(error))
+        wait_for_boot_space(config)
+        restart = Restart()
     if restart is not None:
         logger.info("restarting", extra={"overrides_quorum": restart.overrides_quorum})
         os.set_inheritable(lock_descriptor, True)  # The pid and its lock survive the exec.

@@ -13,6 +13,7 @@ from pathlib import Path
 import uvloop
 
 from stickystats.cluster.monitoring.status import (
+    NO_SPACE_ERROR,
     Node,
     NodeStatus,
     StatusClient,
@@ -162,6 +163,9 @@ async def _start_nodes(
                     elif (exit_status := started[node.name].poll()) is not None:
                         raise ClusterError(_describe_exit(node, exit_status))
             statuses = await client.get_statuses(all_nodes or selected)
+            for status in statuses:
+                if status.details.get("error") == NO_SPACE_ERROR and status.name in config_paths:
+                    raise ClusterError(f"{status.name}: {NO_SPACE_ERROR}")
             reasons = [
                 f"{status.name} does not respond"
                 for status in statuses

@@ -26,6 +26,7 @@ class Election:
         self.campaign_reason = ""
         self.timeout_ms = raft.settings.election_timeout_ms  # `Selection` raises it under load
         self.suspicion: str | None = None  # why `Selection` would replace the leader
+        self.is_disk_exhausted = False  # set by `GroupSpace`
         self._lease_end_ms = raft.now_ms  # pre-votes are refused until then
         self._retry_timeout_ms = raft.settings.retry_timeout_ms
         self._stall_extension_count = 0
@@ -83,7 +84,8 @@ class Election:
         raft = self._raft
         if not self.suspicion:  # `Selection` repeats its own pre-votes.
             self._schedule_retry()
-        if raft.required_index == UNKNOWN_INDEX:
+        # A candidate that cannot store its own vote would win the others' votes, and never lead.
+        if raft.required_index == UNKNOWN_INDEX or self.is_disk_exhausted:
             return
         if not self._has_required_entries(*raft.log.get_last_position()):
             return

@@ -7,6 +7,8 @@ one thread, and after each batch of inputs calls `Application.flush`, then drain
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol
 
+from stickystats.consensus.storage.disk import DiskLevel
+
 
 class Peer(NamedTuple):
     """An authenticated replica of another group."""
@@ -52,6 +54,10 @@ class Group(Protocol):
     @property
     def peer_names(self) -> list[str]:
         """The other replicas of this group."""
+
+    @property
+    def disk_level(self) -> DiskLevel:
+        """That of the majority with the most space. Unless it is `OK`, accept no new work."""
 
     def is_replica_slow(self, name: str) -> bool:
         """Return whether replica `name` is disconnected, silent or clearly slower than another.

@@ -1,6 +1,6 @@
 """Log entries and the messages that the replicas of one group exchange."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -193,6 +193,10 @@ class Keepalive(Compact, tag=16):
     pass
 
 
+class DiskReport(Compact, tag=40):
+    level: Literal[0, 1, 2, 3]  # the sender's `DiskLevel`
+
+
 KeyRange = tuple[bytes, bytes | None]  # without its end; an end of `None` follows every key
 
 
@@ -229,6 +233,7 @@ Message = (
     | Chunk
     | Probe
     | Keepalive
+    | DiskReport
     | ApplicationMessage
     | DigestRequest
     | Digest

@@ -35,6 +35,7 @@ from stickystats.consensus.messages import (
     ChunkRequest,
     Digest,
     DigestRequest,
+    DiskReport,
     Keepalive,
     Probe,
     ReadReply,
@@ -49,9 +50,10 @@ from stickystats.consensus.reads import Reads
 from stickystats.consensus.recovery import Recovery
 from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.checkpoints import Checkpoints
-from stickystats.consensus.storage.disk import Disk, DiskJob, SegmentWrite
+from stickystats.consensus.storage.disk import Disk, DiskJob, DiskLevel, SegmentWrite
 from stickystats.consensus.storage.overlay import Overlay
 from stickystats.consensus.storage.segments import Batch
+from stickystats.consensus.storage.space import GroupSpace
 from stickystats.consensus.storage.witness import encode_witness
 from stickystats.consensus.version_negotiation import VersionNegotiation
 
@@ -103,6 +105,7 @@ class Replica(Generic[A]):
         boot = Boot(name, NONCE_PREFIX + random.randbytes(NONCE_BYTES))
         self.raft = Raft(boot, peer_names, recovery, settings, random, now_ms)
         self.selection = Selection(self.raft, read_sensors)
+        self.space = GroupSpace(self.raft, self.selection.probes, disk.measure_level)
         self._disk = disk
         self._writer = recovery.writer
         self._written_batch = recovery.batch
@@ -129,6 +132,7 @@ class Replica(Generic[A]):
         )
         self.comparison = Comparison(self.raft, self.machine, self._overlay, self.provenance)
         self.checkpoints.get_dispute = lambda: self.comparison.dispute
+        self.selection.has_space = lambda: not self.space.own_level
         self._compacted_index = 0
 
     @property
@@ -158,6 +162,10 @@ class Replica(Generic[A]):
     @property
     def is_migrating(self) -> bool:
         return self._migration is not None and self._migration.is_pending
+
+    @property
+    def disk_level(self) -> DiskLevel:
+        return self.space.group_level
 
     def is_replica_slow(self, name: str) -> bool:
         raft = self.raft
@@ -264,6 +272,8 @@ class Replica(Generic[A]):
             self._receive_raft_message(sender, message)
         elif isinstance(message, Probe):
             self.selection.probes.receive_probe(sender, message)
+        elif isinstance(message, DiskReport):
+            self.space.receive_report(sender, message)
         elif isinstance(message, ReadReply):
             self._reads.receive_reply(message)
         elif isinstance(message, (DigestRequest, Digest)):
@@ -331,6 +341,7 @@ class Replica(Generic[A]):
         """The consensus steps that precede the application's flush."""
         raft, machine, reads = self.raft, self.machine, self._reads
         comparison = self.comparison
+        self.space.check_space()
         raft.process_inputs()
         if self._leadership_term is not None and (not raft.leader or comparison.is_suspended):
             self._report_leadership_loss()

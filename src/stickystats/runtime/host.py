@@ -26,6 +26,7 @@ from stickystats.consensus.settings import Settings
 from stickystats.consensus.storage.disk import DiskJob, get_first_revision
 from stickystats.filesystem.presence import is_present
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.disk_reserve import NO_SPACE_ERRORS
 from stickystats.runtime.dispute_marker import DisputeMarker
 from stickystats.runtime.files import write_private_file
 from stickystats.runtime.net.rpc import NotLeader, RpcError
@@ -53,6 +54,7 @@ HANDOVER_TIMEOUT_S = 0.5
 HANDOVER_POLL_S = 0.005
 IDLE_CHECK_INTERVAL_S = 15.0
 ISOLATION_TIMEOUT_S = 5.0  # An election or a peer's restart ends sooner.
+NO_SPACE_RETRY_INTERVAL_S = 0.2
 RECHECK_DELAY_RANGE_S = (2.0, 300.0)
 TIMER_HORIZON_MS = 250
 TIMER_RESOLUTION_MS = 1  # uvloop rounds delays, so a timer may fire this much early
@@ -95,7 +97,7 @@ class Host(Generic[A]):
         self._divergence_path = config.data_directory / DIVERGENCE_MARKER_NAME
         is_coordinator = config.role == "coordinator"
         try:
-            self._disk = open_disk(config, self._resources, self._report_error)
+            self._disk, self._reserve = open_disk(config, self._resources, self._report_error)
             sensors = Sensors(transport.get_replica_connections)
             self._resources.callback(sensors.close)
             self._replica = Replica(
@@ -165,8 +167,9 @@ class Host(Generic[A]):
     async def run(self) -> None:
         """Start the transport and serve until cancelled, then hand over leadership and close both.
 
-        Raises after a failed write or sync or an exception from the application. After
-        `DamagedState`, the process should start again: its next boot recovers from the group.
+        Raises after a failed write or sync or an exception from the application. A write of the log
+        or the database that lacks only space waits instead. After `DamagedState`, the process
+        should start again: its next boot recovers from the group.
         """
         try:
             await self._transport.start(self)
@@ -217,7 +220,17 @@ class Host(Generic[A]):
             "differing_replicas": sorted(self.comparison.differing_names),
             "conflicting_replicas": raft.history.list_blocking_peers(),
             "copied_from": sorted(replica.provenance.origin_names - {raft.name}),
+            "group_disk_level": replica.disk_level.label,
+            **self._reserve.get_status(),
         }
+
+    def has_disk_space(self) -> bool:
+        return not self._replica.space.own_level
+
+    def is_behind_for_space(self) -> bool:
+        """Return whether the group goes on without this replica, whose writes wait for space."""
+        replica = self._replica
+        return replica.space.own_level > replica.disk_level and replica.is_disk_stalled()
 
     def _is_isolated(self) -> bool:
         return time.monotonic() - self._leader_loss_time_s > ISOLATION_TIMEOUT_S
@@ -241,7 +254,10 @@ class Host(Generic[A]):
         if versions := self._replica.versions.unsupported_versions.values():
             max_version = self._replica.raft.settings.max_protocol_version
             yield describe_unsupported_version(max(versions), max_version)
-        if self._replica.is_disk_stalled():
+        yield from self._reserve.list_problems()
+        if self._replica.disk_level:
+            yield "no majority of its group has disk space, so the group accepts no new release"
+        if self._replica.is_disk_stalled() and self.has_disk_space():
             yield "a write to its data directory does not finish; check that disk"
 
     def discard_state(self) -> None:
@@ -331,8 +347,22 @@ class Host(Generic[A]):
         self._disk_thread.wake()
 
     def _finish_log_write(self) -> None:
-        self._segments.finish_write()
-        self._replica.complete_log_write()
+        """Until a write succeeds, Raft treats it as slow: nothing in it is acknowledged."""
+        segments, reserve = self._segments, self._reserve
+        try:
+            segments.finish_write()
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRORS:
+                raise
+            if reserve.release_for_write(segments.get_write_size_bytes()):
+                return segments.repeat_write()
+            reserve.is_write_waiting = True
+            self._loop.call_later(
+                NO_SPACE_RETRY_INTERVAL_S, self._deliver_event, segments.repeat_write
+            )
+        else:
+            reserve.is_write_waiting = False
+            self._replica.complete_log_write()
 
     def _flush(self) -> None:
         # A callback that calls `wake` during the flush gets another flush, but no nested tick.

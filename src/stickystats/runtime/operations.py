@@ -1,7 +1,7 @@
 """What an operator can ask of any replica: its problems, its metrics and a restart.
 
 Nothing here may depend on a site's records. That excludes values and row counts, and also the
-memory, disk and CPU use of a site's process, which grow with its row count.
+memory and CPU use of a site's process, which grow with its row count. Free disk space is rounded.
 """
 
 import asyncio
@@ -180,6 +180,9 @@ class OperationsServer:
             *(Sample(name, status[name]) for name in ("term", "commit_index", "applied_index")),
             Sample("build_info", 1, {"version": status["version"]}),
             *(Sample(name, status[name]) for name in ("protocol_version", "max_protocol_version")),
+            *(Sample(name, status[name]) for name in ("disk_free_bytes", "disk_size_bytes")),
+            Sample("is_disk_full", status["disk_level"] != "ok"),
+            Sample("is_group_disk_full", status["group_disk_level"] != "ok"),
             Sample("elections_total", status["election_count"]),
             Sample("state_transfers_total", status["state_transfer_count"]),
             Sample("start_time_seconds", self._start_time_s),

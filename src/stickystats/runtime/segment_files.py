@@ -63,6 +63,7 @@ class SegmentFiles:
         self._damaged_directory = damaged_directory
         self._number: int | None = None
         self._size_bytes = 0  # Of segment `_number`, with its padding.
+        self._last_write = ("", 0, b"")
         self._directory_descriptor = os.open(directory, os.O_RDONLY)
         self.completion_descriptor = os.eventfd(0)  # Readable once `finish_write` would not block.
         self._writer = LogWriter(self._directory_descriptor, self.completion_descriptor)
@@ -91,7 +92,15 @@ class SegmentFiles:
         if number != self._number or offset + len(data) > self._size_bytes:
             data += bytes(random.randint(*PADDING_RANGE_BYTES))
             self._number, self._size_bytes = number, offset + len(data)
-        self._writer.start_write(_get_name(number), offset, data)
+        self._last_write = (_get_name(number), offset, data)
+        self.repeat_write()
+
+    def repeat_write(self) -> None:
+        """Begin the last write again, whole: a failed sync marks its unwritten pages as clean."""
+        self._writer.start_write(*self._last_write)
+
+    def get_write_size_bytes(self) -> int:
+        return len(self._last_write[2])
 
     def finish_write(self) -> None:
         counter = os.read(self.completion_descriptor, 8)  # `os.eventfd_read` fails after a signal.

@@ -11,6 +11,7 @@ from typing import Any, Literal
 from stickystats.consensus.errors import DamagedState
 from stickystats.consensus.storage.disk import Disk, DiskJob
 from stickystats.runtime.config import NodeConfig
+from stickystats.runtime.disk_reserve import DiskReserve
 from stickystats.runtime.files import lock_directory
 from stickystats.runtime.memory import trim_heap
 from stickystats.runtime.records.database import RecordDatabase
@@ -28,11 +29,13 @@ TRIM_DELAY_S = 20.0
 
 def open_disk(
     config: NodeConfig, resources: ExitStack, on_damage: Callable[[DamagedState], None]
-) -> Disk:
+) -> tuple[Disk, DiskReserve]:
     """Lock `config.data_directory` and open its files until `resources` is closed."""
     directory = config.data_directory.resolve()
     create_directory(directory)
     resources.enter_context(lock_directory(directory))
+    reserve = DiskReserve(config)
+    reserve.release_for_boot()
 
     # The genesis file tells clusters at one path apart and, unlike a certificate, never changes.
     identity = hashlib.sha256(bytes(directory) + b"\0" + config.genesis_file.read_bytes()).digest()
@@ -44,7 +47,7 @@ def open_disk(
     resources.callback(segments.close)
     database = RecordDatabase(directory, damaged_directory, on_damage)
     resources.callback(database.close)
-    return Disk(segments, database, witness)
+    return Disk(segments, database, witness, reserve.measure_level), reserve
 
 
 class DiskThread:

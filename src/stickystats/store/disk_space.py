@@ -8,15 +8,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-# Stores leave this much, or 5% of a smaller disk, for the log: a failed append stops a replica.
-RESERVED_SPACE_BYTES = 256 << 20
+from stickystats.filesystem.reserved_space import get_reserved_bytes
 
 _lock = threading.Lock()
 _pending_sizes_bytes: list[int] = []  # Of this process's writes in progress.
-
-
-def get_reserved_bytes(directory: Path) -> int:
-    return min(RESERVED_SPACE_BYTES, shutil.disk_usage(directory).total // 20)
 
 
 def get_usable_bytes(directory: Path) -> int:

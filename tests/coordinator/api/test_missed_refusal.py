@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from stickystats.consensus.storage.disk import DiskLevel
 from stickystats.coordinator.api.authentication import Caller
 from stickystats.coordinator.api.endpoints import releases
 from stickystats.coordinator.api.messages import ApiRequest, ParsedBody
@@ -50,7 +51,7 @@ def post_with_key(log, statistic, wait_for_release_change, take_barrier=None, ch
         submit_command=submit_command,
         apply_command=submit_command,
         wait_for_release_change=wait_for_release_change,
-        **{"loop.time.return_value": 0.0},
+        **{"loop.time.return_value": 0.0, "host.group.disk_level": DiskLevel.OK},
     )
     authenticator = AsyncMock(**{"identify_caller.return_value": Caller("ada", False, b"ada")})
     authenticator.check_local_token, authenticator.confirm_token.side_effect = (
@@ -58,7 +59,7 @@ def post_with_key(log, statistic, wait_for_release_change, take_barrier=None, ch
         take_barrier,
     )
     queues = SimpleNamespace(run_job=AsyncMock(side_effect=lambda _, size, job, **options: job()))
-    waiting_sites = AsyncMock(**{"fetch_sites.return_value": []})
+    waiting_sites = Mock(fetch_sites=AsyncMock(return_value=[]), get_reasons=lambda *_: {})
     parser = BodyParser(backend, queues)
     handlers = releases.ReleaseHandlers(backend, authenticator, waiting_sites, parser)
     body = json.dumps({"dataset": DATASET, "statistics": [statistic]}).encode()

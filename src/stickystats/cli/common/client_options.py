@@ -48,7 +48,8 @@ def open_client(config: Path | None, timeout_s: float | None = None) -> Iterator
             yield client
     except KeyboardInterrupt:
         if reports:
-            _print_pending_release(ReleasePending(reports[-1].id, reports[-1].waiting_for))
+            last = reports[-1]
+            _print_pending_release(ReleasePending(last.id, last.waiting_for, last.reasons))
         raise
     except ReleasePending as error:
         _print_pending_release(error)

@@ -136,6 +136,7 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
             str(status.pid or "-"),
             status.details.get("term"),
             status.details.get("commit_index"),
+            _format_free_space(status.details.get("disk_free_bytes")),
             _format_expiry(status.details.get("certificate_expiry_s")),
         )
         for status in statuses
@@ -149,6 +150,7 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
         "pid",
         "term",
         "commit index",
+        "free space",
         "certified until",
     )
     print_table(header, rows, text_count=4)
@@ -193,6 +195,10 @@ def _list_problems(status: "NodeStatus", has_leader: bool, has_conflict: bool) -
             return [_WAITING_FOR_PEERS]
         return ["its disk is not trusted; start every replica, or see `cluster override-quorum`"]
     return list(status.details.get("problems", ()))
+
+
+def _format_free_space(size_bytes: int | None) -> str:
+    return "-" if size_bytes is None else f"{size_bytes / 2**30:,.2f} GiB"
 
 
 def _format_expiry(time_s: float | None) -> str:

@@ -26,11 +26,13 @@ from stickystats.runtime.config import (
     load_node_config,
     parse_address,
 )
+from stickystats.runtime.disk_reserve import lacks_boot_space
 from stickystats.runtime.net.rpc import GroupClient, RpcError
 
 STATUS_TIMEOUT_S = 5.0
 # A TLS handshake takes this process about 2 ms, so 3,000 concurrent calls would all time out.
 MAX_CONCURRENT_CALLS = 400
+NO_SPACE_ERROR = "it is waiting for disk space, and starts by itself once there is some"
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 
@@ -348,6 +350,8 @@ class StatusClient:
                 details = await self.call(node, "status")
             except RpcError as error:
                 details, pid = {"error": str(error)}, get_member_pid(node)
+                if pid is not None and lacks_boot_space(node.config):
+                    details = {"error": NO_SPACE_ERROR}
         config, state = node.config, details.pop("state", "down")
         return NodeStatus(
             name=config.name,

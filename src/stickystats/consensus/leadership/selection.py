@@ -45,6 +45,7 @@ class Selection:
         self.probes = Probes(raft, read_sensors)
         self.paths = Paths(raft, self.probes)
         self.is_ready: Callable[[], bool] = lambda: True  # whether the application could lead
+        self.has_space: Callable[[], bool] = lambda: True
         self.scores_ms: dict[str, float] = {}  # smoothed, by replica
         self.deadline_ms = inf
         self._components: dict[str, dict[str, float]] = {}
@@ -168,6 +169,7 @@ class Selection:
             and raft.now_ms >= self._hold_down_end_ms
             and not (raft.follower and raft.follower.needs_state_transfer)
             and not raft.history.list_blocking_peers()
+            and self.has_space()
             and self.is_ready()
         )
         reports = {

@@ -5,6 +5,8 @@ chunk at a time, in revision order. The leader keeps no session and goes on chec
 that it overwrites moves to a later revision, so a later chunk has it. The last chunk carries the
 leader's checkpoint. Chunks stay invisible until that is installed, so a crash or a new leader only
 restarts the transfer.
+
+A write that finds no space is repeated later, and meanwhile the log grows and other jobs run.
 """
 
 from collections.abc import Callable
@@ -19,12 +21,13 @@ from stickystats.consensus.machine import Machine
 from stickystats.consensus.messages import Checkpoint, Chunk, ChunkRequest, Dispute, Row
 from stickystats.consensus.provenance import Provenance
 from stickystats.consensus.raft import Raft
-from stickystats.consensus.storage.disk import Disk, DiskJob, get_first_revision
+from stickystats.consensus.storage.disk import Disk, DiskJob, NoSpace, get_first_revision
 from stickystats.consensus.storage.overlay import Overlay
 
 # Every checkpoint stores the whole state, which grows with a backlog. So a checkpoint waits for
 # this multiple of the state's size in new entries, up to the same multiple of `checkpoint_bytes`.
 STATE_SIZE_FACTOR = 4
+NO_SPACE_RETRY_MS = 1000
 
 
 @dataclass(slots=True)
@@ -58,6 +61,9 @@ class Checkpoints:
         self._checkpoint_deadline_ms = self._size_limit_bytes = inf
         self._state_bytes = 0  # in the last checkpoint
         self._download: Download | None = None
+        self._postponed_write: tuple[Checkpoint, list[Row]] | None = None  # Its rows stay frozen.
+        self._no_space_ms = inf  # since when every write has failed
+        self._retry_ms = -inf
         self._request_count = 0
         self._requests: dict[str, ChunkRequest] = {}
         self.obsolete_segment_numbers: list[int] = []
@@ -66,6 +72,8 @@ class Checkpoints:
     def get_deadline_ms(self) -> float:
         if self._is_job_running:
             return inf
+        if self._raft.now_ms < self._retry_ms:
+            return self._retry_ms
         return self._download.deadline_ms if self._download else self._checkpoint_deadline_ms
 
     def request_checkpoint(self) -> None:
@@ -83,11 +91,13 @@ class Checkpoints:
 
     def is_apply_paused(self) -> bool:
         is_overlay_full = self._overlay.size_bytes >= self._raft.settings.max_overlay_bytes
-        return self._is_installing or (self._is_job_running and is_overlay_full)
+        is_writing = self._is_job_running or self._postponed_write is not None
+        return self._is_installing or (is_writing and is_overlay_full)
 
     def get_blocking_job_age_ms(self) -> float:
         is_blocking = self.is_apply_paused() and not self._is_installing
-        return self._raft.now_ms - self._job_start_ms if is_blocking else 0
+        is_blocking |= self._download is not None and self._no_space_ms < inf
+        return self._raft.now_ms - min(self._job_start_ms, self._no_space_ms) if is_blocking else 0
 
     def receive(self, sender: str, message: ChunkRequest | Chunk) -> None:
         if message.term != self._raft.term:
@@ -107,10 +117,13 @@ class Checkpoints:
             numbers, self.obsolete_segment_numbers = self.obsolete_segment_numbers, []
             return self._create_job(partial(self._delete_segments, numbers), lambda _: None)
         raft = self._raft
+        may_write = raft.now_ms >= self._retry_ms
         if raft.follower and raft.follower.needs_state_transfer:
-            return self._continue_download(raft.follower.leader_name)
+            return self._continue_download(raft.follower.leader_name) if may_write else None
         self._download = None
-        if self._is_checkpoint_due():
+        if may_write and self._postponed_write:
+            return self._write_checkpoint(*self._postponed_write)
+        if may_write and self._is_checkpoint_due():
             return self._start_checkpoint()
         if self._requests and self.index:
             requester = next(iter(self._requests))
@@ -130,6 +143,27 @@ class Checkpoints:
 
         self._is_job_running, self._job_start_ms = True, self._raft.now_ms
         return DiskJob(run, complete_job)
+
+    def _create_write_job(
+        self, write: Callable[[], None], complete: Callable[[], None], postpone: Callable[[], None]
+    ) -> DiskJob:
+        def try_write() -> bool:
+            try:
+                write()
+            except NoSpace:
+                return False
+            return True
+
+        def complete_write(is_written: bool) -> None:
+            if is_written:
+                self._no_space_ms = inf
+                return complete()
+            now_ms = self._raft.now_ms
+            self._no_space_ms = min(self._no_space_ms, now_ms)
+            self._retry_ms = now_ms + NO_SPACE_RETRY_MS
+            postpone()
+
+        return self._create_job(try_write, complete_write)
 
     def _delete_segments(self, numbers: list[int]) -> None:
         """Runs apart from the log's writes, because a deletion takes as long as several syncs."""
@@ -159,15 +193,20 @@ class Checkpoints:
         self._raft.log.lineage.store_in_checkpoint(checkpoint)
         rows = self._overlay.freeze_rows()
         self._checkpoint_deadline_ms, self._state_bytes = inf, len(checkpoint.state)
+        return self._write_checkpoint(checkpoint, rows)
 
-        def complete_checkpoint(_: None) -> None:
+    def _write_checkpoint(self, checkpoint: Checkpoint, rows: list[Row]) -> DiskJob:
+        def postpone_checkpoint() -> None:
+            self._postponed_write = (checkpoint, rows)
+
+        def complete_checkpoint() -> None:
+            self._postponed_write = None
             self._overlay.release_frozen_rows()
             self.index = checkpoint.index
             self._raft.log.compact(checkpoint.index, self._raft.settings.retained_log_bytes)
 
-        return self._create_job(
-            partial(self._database.write_checkpoint, checkpoint, rows), complete_checkpoint
-        )
+        write = partial(self._database.write_checkpoint, checkpoint, rows)
+        return self._create_write_job(write, complete_checkpoint, postpone_checkpoint)
 
     def _send_chunk(
         self, requester: str, request: ChunkRequest, result: tuple[list[Row], Checkpoint | None]
@@ -185,12 +224,17 @@ class Checkpoints:
                 self._send_request(leader_name, download)
             return None
         stage_rows = partial(self._database.stage_rows, download.next_revision, chunk.rows)
+        repeated_download = Download(download.term, download.next_revision, chunk=chunk)
+
+        def postpone_chunk() -> None:
+            self._download = repeated_download
+
         if chunk.checkpoint is not None:
             self._download = None
-            return self._start_install(stage_rows, chunk.checkpoint, leader_name)
+            return self._start_install(stage_rows, postpone_chunk, chunk.checkpoint, leader_name)
         download.next_revision = chunk.rows[-1].revision + 1
         self._request_next_chunk(leader_name, download)
-        return self._create_job(stage_rows, lambda _: None)
+        return self._create_write_job(stage_rows, lambda: None, postpone_chunk)
 
     def _request_next_chunk(self, leader_name: str, download: Download) -> None:
         self._request_count += 1
@@ -212,7 +256,11 @@ class Checkpoints:
         download.deadline_ms = raft.now_ms + download.timeout_ms
 
     def _start_install(
-        self, stage_rows: Callable[[], None], checkpoint: Checkpoint, leader_name: str
+        self,
+        stage_rows: Callable[[], None],
+        postpone_chunk: Callable[[], None],
+        checkpoint: Checkpoint,
+        leader_name: str,
     ) -> DiskJob | None:
         raft = self._raft
         if checkpoint.index <= raft.commit_index:
@@ -229,9 +277,17 @@ class Checkpoints:
             stage_rows()
             self._database.install_checkpoint(checkpoint)
 
-        def complete_install(_: None) -> None:
+        def end_install() -> None:
             self._database.set_pinned(False)
             self._is_installing = False
+
+        def postpone_install() -> None:
+            end_install()
+            postpone_chunk()
+
+        def complete_install() -> None:
+            end_install()
+            self._postponed_write = None
             self.install_count += 1
             self.index = checkpoint.index
             self._checkpoint_deadline_ms = inf
@@ -239,4 +295,4 @@ class Checkpoints:
             self._machine.restore_checkpoint(checkpoint)
             self._provenance.restore_checkpoint(checkpoint)
 
-        return self._create_job(install_checkpoint, complete_install)
+        return self._create_write_job(install_checkpoint, complete_install, postpone_install)

@@ -7,6 +7,7 @@ on the host's thread.
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import Any, Protocol
 
 import msgspec
@@ -23,6 +24,23 @@ SegmentWrite = tuple[int, int, bytes]  # The arguments of `Segments.write`.
 def get_first_revision(index: int) -> int:
     """Return the revision of the first record that the entry at `index` writes."""
     return index << ORDINAL_BITS
+
+
+class DiskLevel(IntEnum):
+    """How short of space a replica is. Only `OK` is false."""
+
+    OK = 0
+    FULL = 1  # The remaining space is for work that has been accepted.
+    CRITICAL = 2  # Less than half of the reserve file is left.
+    EXHAUSTED = 3  # A log write waits for space.
+
+    @property
+    def label(self) -> str:
+        return self.name.lower()
+
+
+class NoSpace(OSError):
+    """A write of the database was rolled back for lack of space, and can be repeated."""
 
 
 class DiskJob(msgspec.Struct):
@@ -71,7 +89,10 @@ class Witness(Protocol):
 
 
 class Database(Protocol):
-    """The last checkpoint and its records. Any call raises `DamagedState` on corruption."""
+    """The last checkpoint and its records.
+
+    Any call raises `DamagedState` on corruption, and a write raises `NoSpace` on a full disk.
+    """
 
     def open(self) -> Checkpoint | None: ...
 
@@ -108,3 +129,4 @@ class Disk:
     segments: Segments
     database: Database
     witness: Witness
+    measure_level: Callable[[], DiskLevel]

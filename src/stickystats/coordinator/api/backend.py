@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 from typing import Any
 
+from stickystats.coordinator.api.disk_limits import create_disk_problem, is_command_refused
 from stickystats.coordinator.api.limits import RateLimiter
 from stickystats.coordinator.api.responses import Problem, convert_refusal
 from stickystats.coordinator.commit.coordinator import Coordinator
@@ -83,6 +84,7 @@ class Backend:
         """Return once the local state holds everything that was committed before this call."""
         if not self._is_serving():
             await self._wait_for_recovery()
+        self._check_own_disk()
         reader: asyncio.Future[bool] = self.loop.create_future()
         if not self._next_readers:
             self.loop.call_soon(self._start_barrier)
@@ -123,6 +125,9 @@ class Backend:
 
     async def submit_command(self, command: Command, call: Call | None = None) -> Outcome:
         """Replicate `command`, and return its outcome once it is applied on this replica."""
+        self._check_own_disk()
+        if is_command_refused(command, self.host.group.disk_level):
+            raise create_disk_problem()
         if isinstance(command, Admit):
             await self._pace_admission(sum(map(len, command.definitions)))
         future: asyncio.Future[Outcome | None] = self.loop.create_future()
@@ -143,6 +148,11 @@ class Backend:
                 "it may still take effect",
             )
         return outcome
+
+    def _check_own_disk(self) -> None:
+        """Send the client to another replica at once, instead of after a timeout."""
+        if self.host.is_behind_for_space():
+            raise Problem("unavailable", f"the disk of {self.name} is full; use another replica")
 
     async def _pace_admission(self, size_bytes: int) -> None:
         if size_bytes < MIN_LARGE_ADMISSION_BYTES:

@@ -58,13 +58,13 @@ class CatalogueIndex:
         """Index each full batch of new entries, until cancelled."""
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if self._backend.machine.state.catalogue_size < BATCH_SIZE:
+            if self._backend.machine.state.catalogue_size < BATCH_SIZE or self._is_disk_full():
                 continue
             try:
                 await self._load_size()
                 while self._damage is None and self._is_verified():
                     is_busy = len(self._backend.machine.state.requests) > MAX_OPEN_REQUESTS
-                    if is_busy or not await self.index_next_batch():
+                    if is_busy or self._is_disk_full() or not await self.index_next_batch():
                         await asyncio.sleep(POLL_INTERVAL_S)
                 if self._damage is not None:
                     raise self._damage
@@ -75,6 +75,10 @@ class CatalogueIndex:
                     path.unlink(missing_ok=True)
             except (Problem, WorkerError, DamagedState, OSError):
                 continue  # Their sources report these. Meanwhile a search reads the records.
+
+    def _is_disk_full(self) -> bool:
+        """The remaining space is for the log, and a search can read the records instead."""
+        return not self._backend.host.has_disk_space()
 
     async def _load_size(self) -> None:
         for path in self.path.parent.glob(OLD_INDEX_PATTERN):

@@ -11,6 +11,10 @@ from contextlib import suppress
 import msgspec
 
 from stickystats.coordinator.api.backend import Backend
+from stickystats.coordinator.commit.site_states import get_site_state
+from stickystats.coordinator.state.model import Request
+from stickystats.protocol.messages import COORDINATOR_GROUP
+from stickystats.runtime.host import get_monotonic_ms
 from stickystats.runtime.net.rpc import NotLeader, RpcError
 from stickystats.runtime.net.transport import Transport
 
@@ -19,6 +23,14 @@ STALLED_ROUND_MS = 400.0
 SAMPLE_INTERVAL_S = 1.0
 BATCH_DELAY_S = 0.002
 LEADER_TIMEOUT_S = 0.5
+
+_DELAYING_STATES = {
+    "incompatible_version",
+    "restoring",
+    "source_unavailable",
+    "store_missing",
+    "disk_full",
+}
 
 SitesByRelease = dict[bytes, list[str]]
 
@@ -41,6 +53,17 @@ class WaitingSites:
                 return sites
         self._backend.host.wake()
         return self._get_local_sites(release_id)
+
+    def get_reasons(self, request: Request, sites: list[str]) -> dict[str, str]:
+        """Return the state of each of `sites` that is connected and still delays `request`."""
+        coordinator, now_ms = self._backend.host.application, get_monotonic_ms()
+        states = {it: get_site_state(coordinator, it, request.dataset, now_ms) for it in sites}
+        reasons: dict[str, str] = {
+            site: state for site, state in states.items() if state in _DELAYING_STATES
+        }
+        if self._backend.host.group.disk_level:
+            reasons[COORDINATOR_GROUP] = "disk_full"
+        return reasons
 
     def _get_local_sites(self, release_id: bytes) -> list[str]:
         coordinator, machine = self._backend.host.application, self._backend.machine

@@ -143,7 +143,8 @@ class Coordinator:
         return [site for site in sites if not self.is_site_up(site) or site in outdated]
 
     def is_site_up(self, site: str) -> bool:
-        return self.get_link(site).is_up(self._now_ms)
+        link = self.get_link(site)
+        return link.is_up(self._now_ms) and not link.is_disk_full
 
     def is_sequence_logged(self, sites: Iterable[str], log_sequence: int) -> bool:
         """Return whether one of `sites` would reveal the loss of the entry at `log_sequence`."""
@@ -273,6 +274,7 @@ class Coordinator:
             self.get_link,
             self._now_ms,
         )
+        self.driver.queue.is_disk_full = lambda: bool(self._group.disk_level)
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         self.get_link(peer.group).set_connected(peer, is_connected)
@@ -407,12 +409,13 @@ class Coordinator:
     ) -> None:
         self._collector.remove_expired_replies(link.name, self._now_ms)
         previous = (link.peer, link.term, link.leader_nonce, link.fence_id)
-        was_up = link.is_up(self._now_ms)
+        was_up, was_disk_full = link.is_up(self._now_ms), link.is_disk_full
         if not link.accept_status(peer, status, self._now_ms):
             return
         if self.driver is None:
             return
         is_unchanged = previous == (peer, status.term, status.leader_nonce, link.fence_id)
+        is_unchanged &= was_disk_full == link.is_disk_full
         if status.is_serving and not (was_up and is_unchanged):
             self.driver.on_link_up(link)
         if not self._site_checks.check_position(link, status, self._now_ms):
@@ -460,7 +463,8 @@ class Coordinator:
     def _request_confirmations(self, release_id: bytes) -> None:
         """Have some sites log the position of a cancellation now; see `is_sequence_logged`."""
         sites = self.machine.admission.cancellations.list_confirming_sites(release_id)
-        for link in map(self.get_link, islice(filter(self.is_site_up, sites), CONFIRMATION_COUNT)):
+        links = (link for link in map(self.get_link, sites) if link.is_up(self._now_ms))
+        for link in islice(links, CONFIRMATION_COUNT):
             link.needs_early_status = True
             self._unacknowledged[link] = self._site_offer_versions.get(link.name, 0)
 

@@ -84,6 +84,11 @@ class Link:
         """A site that is electing a leader is up: its other replicas keep calls for the winner."""
         return self.is_serving and self.is_reachable(now_ms)
 
+    @property
+    def is_disk_full(self) -> bool:
+        """Such a site casts no new vote, but commits and aborts."""
+        return "disk_full" in self.blocked_datasets.values()
+
     def is_reachable(self, now_ms: float) -> bool:
         return bool(self.replicas) and now_ms - self.last_status_ms < SILENCE_TIMEOUT_MS
 

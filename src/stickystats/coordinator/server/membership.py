@@ -73,9 +73,9 @@ class MembershipServer:
             raise NotLeader(problem.detail) from None
         self._backend.host.wake()
         coordinator = self._backend.host.application
-        overview, now_ms = (
-            describe_network(coordinator.machine, coordinator.is_site_up),
-            get_monotonic_ms(),
+        now_ms = get_monotonic_ms()
+        overview = describe_network(
+            coordinator.machine, lambda site: coordinator.get_link(site).is_up(now_ms)
         )
         for dataset in overview.datasets:
             for site in dataset.sites:

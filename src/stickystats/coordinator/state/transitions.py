@@ -43,7 +43,9 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
         "roster_changing": "queued",
         "dataset_closed": "queued",
         "window_full": "queued",  # See `scheduling.scheduler`.
-        "site_down": "queued",  # It would only hold reservations at the other sites.
+        # It would only hold reservations at the other sites. Unless it is decided or withdrawn, a
+        # full disk at a site or at the coordinator has the same effect.
+        "site_down": "queued",
         "activated": "batching",
     },
     # Until the next batch starts.

@@ -109,7 +109,12 @@ class SiteEvent(Message, frozen=True):
 
 # Why a site makes no new draw of a dataset, where the coordinator's ledger cannot show it.
 BlockReason = Literal[
-    "restoring", "data_drift", "source_unavailable", "store_missing", "budget_exhausted"
+    "restoring",
+    "data_drift",
+    "source_unavailable",
+    "store_missing",
+    "budget_exhausted",
+    "disk_full",
 ]
 
 

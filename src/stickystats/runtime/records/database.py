@@ -11,6 +11,7 @@ each stored in two B-trees, and every read compares them. Pending keys are verif
 boot, and then read from memory; `key_filter` is built from both B-trees.
 """
 
+import errno
 import gc
 import sqlite3
 import sys
@@ -18,7 +19,7 @@ import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from itertools import chain, islice
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
@@ -27,7 +28,7 @@ import msgspec
 
 from stickystats.consensus.errors import DamagedState, check_format_version
 from stickystats.consensus.messages import Checkpoint, Row
-from stickystats.consensus.storage.disk import PAST_ALL_KEYS, get_first_revision
+from stickystats.consensus.storage.disk import PAST_ALL_KEYS, NoSpace, get_first_revision
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
 from stickystats.filesystem.presence import is_present
@@ -70,6 +71,7 @@ MAX_BOUND_VALUE_BYTES = 8 << 20
 _TYPE_ERRORS = (TypeError, AttributeError, UnicodeDecodeError, msgspec.DecodeError)
 _DATABASE_ERRORS = (sqlite3.Error, CorruptData, *_TYPE_ERRORS)
 _SQLITE_IOERR_CORRUPTFS = sqlite3.SQLITE_IOERR | 33 << 8  # EIO outside a running statement.
+_NO_SPACE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 _CORRUPTION_CODES = {
     sqlite3.SQLITE_CORRUPT,
     sqlite3.SQLITE_NOTADB,
@@ -151,7 +153,8 @@ class RecordDatabase:
             if version < DATABASE_VERSION:
                 self._upgrade_schema(version)
             # Syncs a transaction that a killed process left in the page cache.
-            writer.execute("PRAGMA wal_checkpoint(FULL)")
+            with suppress(NoSpace), self._detect_damage():  # The WAL is synced before it is copied.
+                writer.execute("PRAGMA wal_checkpoint(FULL)")
             self._reader = self._connect()
             self._checkpoint = self._read_checkpoint()
             batches = self._read_values(writer, "key_batches", KeyBatch)
@@ -279,6 +282,8 @@ class RecordDatabase:
         is_corrupt = code == _SQLITE_IOERR_CORRUPTFS or (code and code & 0xFF) in _CORRUPTION_CODES
         if is_corrupt and not is_misuse:
             self._raise_damage(str(error))
+        if code in _NO_SPACE_CODES:
+            raise NoSpace(errno.ENOSPC, str(error), str(self._path)) from error
         raise OSError(f"cannot use {self._path}: {error}") from error
 
     @contextmanager

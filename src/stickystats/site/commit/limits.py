@@ -6,7 +6,7 @@ A call past a bound is dropped, and an honest coordinator resends it.
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from stickystats.protocol.messages import Abort, CallBody, Commit
+from stickystats.protocol.messages import Abort, CallBody, Commit, Prepare
 from stickystats.site.state.model import Dataset
 
 MAX_ATTEMPTS_IN_PROGRESS = 4096
@@ -28,6 +28,13 @@ class Load(NamedTuple):
 
 def needs_sparse_floor(dataset: Dataset) -> bool:
     return len(dataset.attempts) > SPARSE_FLOOR_THRESHOLD
+
+
+def is_new_work(dataset: Dataset, call: CallBody) -> bool:
+    """Return whether `call` asks for a vote on an undecided attempt, which needs disk space."""
+    return isinstance(call, Prepare) and not all(
+        dataset.has_vote(request.attempt) or request.vote_signatures for request in call.requests
+    )
 
 
 def measure_call(dataset: Dataset, call: CallBody) -> Load:

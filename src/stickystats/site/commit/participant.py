@@ -182,6 +182,8 @@ class Participant:
         self._recovery_answers.clear()
         if self.reporter is not None and self._now_ms >= self.reporter.deadline_ms:
             blocked_datasets = self.find_blocked_datasets()
+            if self._group.disk_level:
+                blocked_datasets = dict.fromkeys(self.machine.state.datasets, "disk_full")
             status = self.reporter.create_status(self.machine, self._now_ms, blocked_datasets)
             payload = encode(status)
             output += [(peer, payload) for peer in self._coordinators]
@@ -280,7 +282,7 @@ class Participant:
             self._responder.finish_job(job, values)
 
     def _create_responder(self, leader_nonce: bytes) -> Responder:
-        return Responder(
+        responder = Responder(
             self.machine,
             self._sealer,
             ReplySender(self._forwarder, leader_nonce),
@@ -291,6 +293,8 @@ class Participant:
             self._get_time_ms,
             self._now_ms,
         )
+        responder.is_disk_full = lambda: bool(self._group.disk_level)
+        return responder
 
     def _receive_call(self, forwarder: str, forwarded: ForwardedCall) -> None:
         call = forwarded.call

@@ -91,6 +91,7 @@ class Responder:
         self._jobs: dict[DrawJob, tuple[_PendingCall, int]] = {}  # With the index in `steps`.
         self._attempt_count = self._sealed_bytes = 0  # Since the last flush.
         self.voted_repeat_ids: set[bytes] = set()  # Release ids. A poll repeats none of them.
+        self.is_disk_full: Callable[[], bool] = bool
         self.now_ms = now_ms
 
     def receive_call(self, call: messages.Call, route: Route) -> None:
@@ -176,6 +177,8 @@ class Responder:
         body = pending.body
         if (dataset := self._machine.state.datasets.get(body.dataset)) is None:
             return self._finish_call(pending)
+        if self.is_disk_full() and limits.is_new_work(dataset, body):
+            return  # As if unreachable: a no would be final, and a postponement repeats the round.
         pending.load = limits.measure_call(dataset, body)
         # Prepares can wait for a source check for ever, which must not block another dataset.
         other_loads = [

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from stickystats.filesystem.durability import sync_path
 from stickystats.filesystem.page_cache import evict_cached_pages
+from stickystats.filesystem.reserved_space import get_reserved_bytes
 from stickystats.store.build.comparison import check_equal_rows
 from stickystats.store.build.event_layout_1 import compute_temporary_bytes, rewrite_events
 from stickystats.store.build.format_2 import Format2Table
@@ -24,7 +25,7 @@ from stickystats.store.build.format_3 import Format3Table
 from stickystats.store.build.format_4 import Format4Table
 from stickystats.store.build.output import Array, StoreOutput
 from stickystats.store.build.writer import Table, write_layout, write_rows
-from stickystats.store.disk_space import extend_file, get_reserved_bytes
+from stickystats.store.disk_space import extend_file
 from stickystats.store.layout import ROWS_NAME, Content
 from stickystats.store.manifest import (
     MANIFEST_NAME,

@@ -18,6 +18,7 @@ import {
   setChildren,
 } from "../ui/dom.js";
 import { formatId } from "../ui/format.js";
+import { describeDelays } from "../ui/sites.js";
 import { showPersistentWarning } from "../ui/warnings.js";
 import { renderTables } from "./tables.js";
 
@@ -194,7 +195,7 @@ export class AnalysisView {
     for (;;) {
       const { status, blob } = await retryCall(() => callApi(path, { signal }), signal);
       if (status === 200) return;
-      const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
+      const sites = describeDelays(JSON.parse(await blob.text()));
       text.textContent = `Waiting for ${sites}. It finishes even if you close this page. `;
     }
   }

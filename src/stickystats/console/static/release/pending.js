@@ -12,6 +12,7 @@ import {
   setChildren,
 } from "../ui/dom.js";
 import { explainUnit } from "../ui/explanations.js";
+import { describeDelays } from "../ui/sites.js";
 import { removeLegend, renderLegend } from "./names.js";
 
 const POLL_WAIT_S = 2;
@@ -90,7 +91,7 @@ export async function waitForDocument(container, context) {
   for (;;) {
     const { status, blob, missingSites } = await retryCall(() => callApi(path, { signal }), signal);
     if (status === 200) return { blob, missingSites };
-    const sites = JSON.parse(await blob.text()).waiting_for.join(", ") || "other releases";
+    const sites = describeDelays(JSON.parse(await blob.text()));
     if (!view) setChildren(container, (view = createPendingView(context)).elements);
     view.notice.textContent = `Waiting for ${sites}`;
   }

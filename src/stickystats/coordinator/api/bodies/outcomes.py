@@ -29,6 +29,7 @@ class OpenRelease(TypedDict):
     id: Id
     status: Literal["pending", "superseded"]
     waiting_for: list[str]
+    reasons: NotRequired[dict[str, str]]
 
 
 class Status(TypedDict):

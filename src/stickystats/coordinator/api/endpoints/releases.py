@@ -12,6 +12,7 @@ from stickystats.coordinator.api.authentication import Authenticator, Caller
 from stickystats.coordinator.api.backend import Backend
 from stickystats.coordinator.api.bodies.outcomes import OpenRelease
 from stickystats.coordinator.api.cache import SizedCache
+from stickystats.coordinator.api.disk_limits import create_disk_problem
 from stickystats.coordinator.api.messages import (
     MAX_INLINE_DOCUMENT_BYTES,
     ApiRequest,
@@ -80,8 +81,12 @@ def _get_location(release_id: bytes, view: str, **query: str) -> str:
     return f"/v1/releases/{release_id.hex()}?{urlencode(query)}".removesuffix("?")
 
 
-def _create_pending_response(release_id: bytes, view: str, waiting_for: list[str]) -> ApiResponse:
+def _create_pending_response(
+    release_id: bytes, view: str, waiting_for: list[str], reasons: dict[str, str] | None = None
+) -> ApiResponse:
     fields = OpenRelease(id=release_id.hex(), status="pending", waiting_for=waiting_for)
+    if reasons:
+        fields["reasons"] = reasons
     return create_json_response(fields, 202, {"Location": _get_location(release_id, view)})
 
 
@@ -325,6 +330,8 @@ class ReleaseHandlers:
         self, caller: Caller, command: Admit, parsed: ParsedBody, call: Call | None
     ) -> bytes | None:
         """Return the release id, or None if `command` must be canonicalized again."""
+        if self._backend.host.group.disk_level and not self._is_saved_or_open(command, parsed):
+            raise create_disk_problem()
         self._shedder.record_throughput(self._backend.machine.state.catalogue_size)
         rejection = self._shedder.find_rejection(caller) or self._check_capacity(command)
         if rejection is not None and not self._is_saved_or_open(command, parsed):
@@ -394,7 +401,8 @@ class ReleaseHandlers:
         while isinstance(release := self._backend.machine.get_visible_release(release_id), Request):
             was_pending = True
             if waiting_for is not None:
-                return _create_pending_response(release_id, view, waiting_for)
+                reasons = self._waiting_sites.get_reasons(release, waiting_for)
+                return _create_pending_response(release_id, view, waiting_for, reasons)
             if not await self._backend.wait_for_release_change(release_id, deadline_s, analyst):
                 waiting_for = await self._waiting_sites.fetch_sites(release_id)
             if is_poll:  # A revocation that precedes the release's end has been applied too.

@@ -52,6 +52,7 @@ class AttemptQueue:
         self.active: dict[int, Attempt] = {}  # By number.
         self.refusing_sites: RefusingSites = {}
         self.may_activate = False
+        self.is_disk_full: Callable[[], bool] = bool  # The coordinator's own.
         # The open attempts whose prepare this leader or an earlier one may have sent.
         self._sent_numbers = {request.attempt for request in self._state.requests.values()}
         for request in sorted(self._state.requests.values(), key=lambda request: request.attempt):
@@ -133,13 +134,16 @@ class AttemptQueue:
             self._publisher.log_sweep_step()
         self.may_activate |= self._was_blocked
         self._was_blocked = any(map(_is_blocked, self._state.datasets.values()))
+        self._was_blocked |= self.is_disk_full()
 
     def _activate_requests(self, dataset: str, scheduler: Scheduler, now_ms: float) -> None:
         if not scheduler.has_queued() or _is_blocked(self._state.datasets[dataset]):
             return
-        checked_links = None
+        checked_links, find_next = None, scheduler.find_next
+        if (first := find_next(now_ms)) and self._lacks_disk_space(first):
+            find_next = scheduler.find_finishing
         while True:
-            request = scheduler.find_next(now_ms)
+            request = find_next(now_ms)
             links = () if request is None else self.get_links(request)
             is_down = links is not checked_links and not all(link.is_up(now_ms) for link in links)
             if must_wait("queued", {"window_full": request is None, "site_down": is_down}):
@@ -151,6 +155,9 @@ class AttemptQueue:
             is_heavy = lane != "light"
             attempt = self.active[request.attempt] = Attempt(request, is_heavy, may_be_unaudited)
             self._batchers[attempt.is_heavy].add_attempt(attempt)
+
+    def _lacks_disk_space(self, request: Request) -> bool:
+        return self.is_disk_full() or any(link.is_disk_full for link in self.get_links(request))
 
     def _start_attempts(self, batcher: Batcher, now_ms: float) -> list[Attempt]:
         attempts = batcher.take_attempts()

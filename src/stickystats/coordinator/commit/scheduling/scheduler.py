@@ -79,6 +79,7 @@ class Scheduler:
         self._last_analyst: str | None = None
         self._shared_until_ms = -math.inf
         self._queued: OrderedDict[int, tuple[float, _QueueKey]] = OrderedDict()  # With the time.
+        self._finishing: dict[int, Request] = {}  # The queued ones that are decided or withdrawn.
         self._start_count = 0
 
     def has_queued(self) -> bool:
@@ -93,6 +94,8 @@ class Scheduler:
         key = (request.analyst, "large_aborts" if is_large_abort else select_lane(request))
         self._queues.setdefault(key, OrderedDict())[request.attempt] = request
         self._queued[request.attempt] = (now_ms, key)
+        if request.is_decided or request.withdrawal:
+            self._finishing[request.attempt] = request
 
     def remove(self, request: Request) -> None:
         """Forget a queued or an active attempt."""
@@ -108,6 +111,16 @@ class Scheduler:
         for key in chain(self._find_overdue_queues(now_ms), self._queues):
             if self._active_counts[key] < self._get_analyst_limit(*key, now_ms):
                 return next(iter(self._queues[key].values()))
+        return None
+
+    def find_finishing(self, now_ms: float) -> Request | None:
+        """As `find_next`, among the attempts that are decided or withdrawn."""
+        if len(self._active) >= MAX_ACTIVE_ATTEMPTS:
+            return None
+        for number, request in self._finishing.items():
+            _, key = self._queued[number]
+            if self._active_counts[key] < self._get_analyst_limit(*key, now_ms):
+                return request
         return None
 
     def start(
@@ -163,6 +176,7 @@ class Scheduler:
 
     def _dequeue_request(self, request: Request) -> None:
         _, key = self._queued.pop(request.attempt)
+        self._finishing.pop(request.attempt, None)
         queue = self._queues[key]
         del queue[request.attempt]
         if not queue:
