@@ -1,6 +1,7 @@
 """Replicas on small file systems that another program fills. Mounting needs root."""
 
 from contextlib import ExitStack
+from decimal import Decimal
 from itertools import count, islice
 
 import pytest
@@ -27,6 +28,7 @@ pytestmark = pytest.mark.skipif(not can_mount_tmpfs(), reason="needs the right t
 
 SITE = "site-01"
 MIB = 1 << 20
+AGE_COUNT = 110  # Every bound above the schema's highest age gives the same statistic.
 
 
 @pytest.fixture
@@ -69,13 +71,15 @@ def fill_disks(network, names, free_bytes=0):
         set_free_space(get_mount(network, name), free_bytes)
 
 
-def request_counts(network, ages, **options):
-    """Return (statistics, response) of one release per age."""
+def request_counts(network, numbers, **options):
+    """Return (statistics, response) of one distinct release per number."""
 
-    def request_count(age):
-        return [build_count(age)], network.request_release([build_count(age)], **options)
+    def request_count(number):
+        extra_rho, age = divmod(number, AGE_COUNT)
+        statistics = [build_count(age, str(Decimal("0.01") + Decimal(extra_rho) / 1000))]
+        return statistics, network.request_release(statistics, **options)
 
-    return map_concurrently(request_count, ages)
+    return map_concurrently(request_count, numbers)
 
 
 def exhaust_disk(network, name, write_entry):
@@ -178,14 +182,14 @@ def repeat_with_key(network, statistics, key):
 def test_group_goes_on_without_a_replica_that_has_no_space(create_small_disks, group):
     network, names = create_small_disks(group)
     full_name = network.get_leader(group)
-    pid, ages = network.get_pid(full_name), count()
+    pid, numbers = network.get_pid(full_name), count()
     node = next(name for name in network.urls if name != full_name)
     fill_disks(network, [full_name])
     wait_until(lambda: network.get_leader(group) != full_name)
     releases = []
 
     def request_releases():
-        releases.extend(request_counts(network, take_numbers(ages), node=node))
+        releases.extend(request_counts(network, take_numbers(numbers), node=node))
         return True
 
     exhaust_disk(network, full_name, request_releases)
@@ -198,7 +202,7 @@ def test_group_goes_on_without_a_replica_that_has_no_space(create_small_disks, g
     wait_for_details(network, [full_name], disk_level="ok", problems=[])
     assert network.get_pid(full_name) == pid
     network.kill_node(next(name for name in names if name not in (full_name, node)))
-    releases.extend(request_counts(network, take_numbers(ages), node=node))
+    releases.extend(request_counts(network, take_numbers(numbers), node=node))
     check_answers(network, *releases)
 
 
