@@ -42,7 +42,7 @@ class Attempt:
         self.phase = TRANSITIONS[self.phase][event]
         if self.phase == "aborting":
             assert (self.refusals or self.request.withdrawal) and not self.request.is_decided
-        elif self.phase != "closing":
+        elif self.phase not in ("confirming", "closing"):
             assert not (self.refusals or self.request.withdrawal), self.phase
         self.had_invalid_reply |= event == "reply_invalid"
         self.needs_full_network |= event in ("postponed", "vote_lost")
@@ -54,7 +54,7 @@ class Attempt:
             self.refusals = {}  # The next round repeats them.
             return "postponed"
         if self.refusals:
-            return "refused_after_decision" if self.request.is_decided else "refused"
+            return "refused"
         is_deciding = self.phase == "preparing" and not self.request.is_decided
         if is_deciding and read_mechanism(self.request.definitions[0]):
             return "accepted" if all(link.is_up(now_ms) for link in links) else "site_down"

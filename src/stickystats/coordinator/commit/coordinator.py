@@ -272,9 +272,21 @@ class Coordinator:
             Publisher(term, self._propose, self._get_time_ms),
             self.signer,
             self.get_link,
+            self._request_leader_read,
             self._now_ms,
         )
         self.driver.queue.is_disk_full = lambda: bool(self._group.disk_level)
+
+    def _request_leader_read(self, callback: Callable[[], None]) -> None:
+        """A read also completes under a later leader, and then `callback` must not run."""
+        driver = self.driver
+
+        def finish_read() -> None:
+            if self.driver is driver:
+                self._request_flush()
+                callback()
+
+        self._group.request_read(finish_read)
 
     def set_connected(self, peer: Peer, is_connected: bool) -> None:
         self.get_link(peer.group).set_connected(peer, is_connected)

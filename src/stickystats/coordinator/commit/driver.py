@@ -57,9 +57,11 @@ class Driver:
         publisher: Publisher,
         signer: Signer,
         get_link: Callable[[str], Link],
+        request_read: Callable[[Callable[[], None]], None],
         now_ms: float,
     ) -> None:
         self._state = machine.state
+        self._request_read = request_read
         self.queue = AttemptQueue(machine, publisher, get_link, now_ms)
         self._active = self.queue.active
         self._recording_batches: dict[bytes, list[Attempt]] = {}  # By the prepare's call id.
@@ -184,6 +186,8 @@ class Driver:
             commit = self.calls.create_commit(batch, names)
             commit_round = self.caller.start_round(commit, batch, links, names, reply_bytes)
             self.assemblies.start_collection(commit_round)
+        elif phase == "confirming":
+            self._request_read(lambda: self._confirm_refusals(batch))
         elif phase == "aborting":
             names = self._select_followers(links)
             self.caller.start_round(self.calls.create_abort(batch), batch, links, names)
@@ -191,6 +195,11 @@ class Driver:
             positions = self._omit_logged_positions(_get_positions(links))
             entries = [create_refusal(attempt, self.queue.refusing_sites) for attempt in batch]
             self.publisher.log_outcomes(entries, positions)
+
+    def _confirm_refusals(self, batch: list[Attempt]) -> None:
+        decided = [attempt for attempt in batch if attempt.request.is_decided]
+        self._advance_batch([item for item in batch if not item.request.is_decided], "confirmed")
+        self._advance_batch(decided, "refused_after_decision")
 
     def _select_followers(self, links: Links) -> tuple[str, ...]:
         counts = self.assemblies.count_pending_documents()

@@ -14,14 +14,14 @@ from typing import Literal
 # fmt: off
 Phase = Literal[
     "unreserved", "queued", "batching", "screening", "preparing", "recording", "committing",
-    "assembling", "aborting", "closing",
+    "assembling", "confirming", "aborting", "closing",
 ]
 Event = Literal[
     "budget_reserved", "quota_reserved", "site_unchecked",
     "roster_changing", "dataset_closed", "window_full", "site_down", "reserved", "activated",
     "started", "started_after_refusal", "resumed", "withdrawn", "accepted", "refused", "postponed",
     "recorded", "committed", "vote_lost", "assembled", "reply_invalid", "follower_failed",
-    "aborted", "votes_voided", "refused_after_decision",
+    "aborted", "votes_voided", "confirmed", "refused_after_decision",
 ]
 # fmt: on
 Interruption = Literal["withdrawn", "closed"]
@@ -56,11 +56,10 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     },
     # A prepare to only those sites that refused the analyst's last attempt. While its cause lasts,
     # a repeated request then costs the other sites no scan and no saved draw.
-    "screening": {"accepted": "preparing", "refused": "aborting", "postponed": "screening"},
+    "screening": {"accepted": "preparing", "refused": "confirming", "postponed": "screening"},
     "preparing": {
         "accepted": "recording",
-        "refused": "aborting",
-        "refused_after_decision": "closing",  # Only after a rollback; see `admission.unpublished`.
+        "refused": "confirming",
         # As in the site's `VOTE_TRANSITIONS`, or because the site is restoring its ledger.
         "postponed": "preparing",
         "site_down": "preparing",  # Only if pooled: once decided, a drop would waste its cost.
@@ -78,6 +77,12 @@ TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
         "assembled": "closing",
         "reply_invalid": "committing",
         "follower_failed": "committing",
+    },
+    # A read barrier. A site also refuses an attempt below its floor, so without it a deposed leader
+    # could abort one that its successor has decided and closed, at a site that has yet to commit.
+    "confirming": {
+        "confirmed": "aborting",
+        "refused_after_decision": "closing",  # Only after a rollback; see `admission.unpublished`.
     },
     # The refusal is logged, and admission frees the budget, only after every site has answered. A
     # request admitted sooner could find a reservation held, and be refused although it fits.
