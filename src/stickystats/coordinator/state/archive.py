@@ -518,12 +518,11 @@ class Archive:
         encoded = self._records.get(key := _RECOVERABLE_KEYS + release_id) or b""
         self._records.put(key, encoded + b"".join(item.to_bytes(8) for item in key_groups))
 
-    def rebind_key_groups(self, release_id: bytes, is_aborted: bool = False) -> None:
+    def rebind_key_groups(self, release_id: bytes) -> None:
         """Undo `release_key_group`. A key that was used again since then has another group."""
         encoded = self._records.get(_RECOVERABLE_KEYS + release_id) or b""
-        marker = _ABORTED_MARKER if is_aborted else b"\x01"
         for start in range(0, len(encoded), 8):
-            self._records.put(_RELEASED_KEYS + encoded[start : start + 8], marker)
+            self._records.put(_RELEASED_KEYS + encoded[start : start + 8], b"\x01")
 
     def find_unpublished_decision(self, attempt: int, release_id: bytes) -> int | None:
         """Return the number of the catalogue entry, if the attempt was closed as unpublished."""

@@ -10,7 +10,6 @@ from functools import cache, partial
 
 from stickystats.coordinator.state.accounting.budgets import Sites
 from stickystats.coordinator.state.archive import Archive, Network
-from stickystats.coordinator.state.model import CoordinatorState
 
 
 def remove_shared_sites(sites: Sites, network: Network, others: Iterable[Network]) -> Sites:
@@ -26,8 +25,7 @@ def remove_shared_sites(sites: Sites, network: Network, others: Iterable[Network
 
 
 class Charges:
-    def __init__(self, state: CoordinatorState, archive: Archive) -> None:
-        self._state = state
+    def __init__(self, archive: Archive) -> None:
         self._archive = archive
 
     def get_uncharged_sites(

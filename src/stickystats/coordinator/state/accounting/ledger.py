@@ -47,11 +47,10 @@ def _sum_costs(all_sites: Sites, costs: Iterable[tuple[Sites, int]]) -> SiteAmou
 
 class Ledger:
     def __init__(self, state: CoordinatorState, archive: Archive) -> None:
-        self._state = state
         self._archive = archive
         self.budgets = Budgets(state)
         self.quotas = Quotas(state, archive)
-        self._charges = Charges(state, archive)
+        self._charges = Charges(archive)
         self._holders = Holders(archive)
         for request in state.requests.values():
             if request.attempt and not request.is_decided:
@@ -67,11 +66,6 @@ class Ledger:
             for index, definition in enumerate(request.definitions)
             if self.list_uncharged_costs(select_statistic(request, index), network)
         ]
-
-    def has_shared_draw(self, request: Request) -> bool:
-        """Return whether a site has charged one of the draws, or holds it for another request."""
-        unreserved = self.get_demand(request).unreserved
-        return min(map(unreserved.get_amount, unreserved.sites)) < sum(request.costs.values())
 
     def get_demand(self, request: Request) -> Demand:
         """Return the cost of `request`, leaving out its own reservation. Changes nothing."""

@@ -14,7 +14,6 @@ from stickystats.coordinator.state.commands import (
     Refuse,
 )
 from stickystats.coordinator.state.model import (
-    CoordinatorState,
     Request,
     Requester,
 )
@@ -24,13 +23,11 @@ from stickystats.protocol.messages import Refusal
 class Aborts:
     def __init__(
         self,
-        state: CoordinatorState,
         archive: Archive,
         queue: OpenRequests,
         ledger: Ledger,
         observer: Observer,
     ) -> None:
-        self._state = state
         self._archive = archive
         self._queue = queue
         self._ledger = ledger

@@ -13,7 +13,7 @@ from stickystats.coordinator.state.accounting.budgets import Sites
 from stickystats.coordinator.state.accounting.ledger import Ledger
 from stickystats.coordinator.state.archive import Archive, Network
 from stickystats.coordinator.state.commands import Admit
-from stickystats.coordinator.state.model import CoordinatorState, Refused, Request, describe_sites
+from stickystats.coordinator.state.model import Refused, Request, describe_sites
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.privacy.amounts import format_amount
 from stickystats.protocol.messages import Policy, Refusal
@@ -37,10 +37,7 @@ def _is_permissive(policy: Policy) -> bool:
 
 
 class SitePolicies:
-    def __init__(
-        self, state: CoordinatorState, registry: Registry, archive: Archive, ledger: Ledger
-    ) -> None:
-        self._state = state
+    def __init__(self, registry: Registry, archive: Archive, ledger: Ledger) -> None:
         self._archive = archive
         self._ledger = ledger
         self._registry = registry

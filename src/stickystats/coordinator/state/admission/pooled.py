@@ -8,7 +8,7 @@ from stickystats.coordinator.state.model import CoordinatorState, Refused, Reque
 from stickystats.coordinator.state.registry.datasets import Registry
 from stickystats.protocol.policy import count_possible_colluders
 from stickystats.protocol.roster import Roster
-from stickystats.query.statistics.pooled import PooledMechanism, read_mechanism, replace_mechanism
+from stickystats.query.statistics.pooled import PooledMechanism, read_mechanism
 
 
 class PooledMechanisms:
@@ -55,15 +55,6 @@ class PooledMechanisms:
         mechanism = read_mechanism(command.definitions[0])
         thresholds = self._archive.list_pooled_thresholds(network_snapshot_id)
         return mechanism is not None and bool(set(thresholds) - {mechanism.max_colluding})
-
-    def rebind_definitions(
-        self, definitions: tuple[bytes, ...], network_snapshot_id: bytes
-    ) -> tuple[bytes, ...]:
-        """Return the definitions of the same request on another network snapshot."""
-        if read_mechanism(definitions[0]) is None:
-            return definitions
-        mechanism = self.get_current(network_snapshot_id)
-        return tuple(replace_mechanism(definition, mechanism) for definition in definitions)
 
     def check_request(self, request: Request) -> None:
         if read_mechanism(request.definitions[0]) is None:

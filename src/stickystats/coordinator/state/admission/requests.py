@@ -56,11 +56,11 @@ class Admission:
         self.queue = OpenRequests(state, archive, observer)
         self.gate = Gate(state, archive, registry)
         self.ledger = Ledger(state, archive)
-        self.policies = SitePolicies(state, registry, archive, self.ledger)
+        self.policies = SitePolicies(registry, archive, self.ledger)
         self.mechanisms = PooledMechanisms(state, registry, archive)
         self.checks = CommandChecks(state, archive, registry, self.mechanisms)
         self.catalogue = Catalogue(state, archive)
-        self.aborts = Aborts(state, archive, self.queue, self.ledger, observer)
+        self.aborts = Aborts(archive, self.queue, self.ledger, observer)
         self.unpublished = UnpublishedReleases(state, archive, self.queue, self.catalogue)
         self.drops = Drops(state, archive, registry, self.queue, self.aborts, self.unpublished)
         self.cancellations = Cancellations(
