@@ -181,7 +181,7 @@ def answer_behind_closed_gate(self, link):
     )
 
 
-def list_undecided_as_charged(machine, site, start):
+def list_undecided_as_charged(machine, site, start, staged):
     requests = {item.attempt: item for item in machine.state.requests.values() if item.attempt}
     for number in sorted(number for number in requests if number >= start):
         request = requests[number]
