@@ -214,7 +214,8 @@ def test_empty_cohort_gets_no_rate_and_says_why(network):
     cells = table["columns"]["Rate per 1,000 person-years"] + ratios["columns"]["Ratio"]
     assert [cell["estimate"] for cell in cells] == [None] * 4
     notes = " ".join(table["notes"])
-    assert "there may be no such patients" in notes and "could be noise alone" in notes
+    assert "there may be no such patients" in notes
+    assert "the divisor is zero or could be noise alone" in notes
 
 
 def test_each_statistic_costs_about_one_count(network):

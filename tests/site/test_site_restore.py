@@ -354,6 +354,7 @@ def test_invented_open_attempt_does_not_exceed_the_total(has_values):
         site.send_calls(Abort(DATASET, 1))
     site.submit(commands.SetBudget(DATASET, "epsilon", "0.05"))
     restore_open_attempt(site, 2, FIRST)
+    assert "exceed its total" in list_problems(site)
     [vote] = site.send_calls(create_prepare(2, [FIRST]))
     assert vote.refusal.code == "budget_exceeded"
 
