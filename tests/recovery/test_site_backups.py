@@ -231,7 +231,8 @@ def test_release_that_two_sites_and_the_coordinator_lost_is_charged_and_reported
     run_site_command(network, "account", "--spent", "epsilon=0")
     network.start_all()
     wait_until(lambda: network.get_release(release_id).status != 503)
-    assert check_problem(network.get_release(release_id), 409, "rolled_back")["is_charged"]
+    problem = check_problem(network.get_release(release_id), 409, "rolled_back")
+    assert problem.get("is_charged"), problem
     if is_restored:
         restore_groups(network, "coordinator")
     result = run_command("cluster", "reconcile", network.directory, "--repair", check=False)
