@@ -166,7 +166,10 @@ def main():
     arguments = parser.parse_args()
     (store := snapshot.open_store(arguments.store)).load()
     plans = select_plans(store, arguments)
-    with mock.patch.object(snapshot, "sample_delay_s", lambda time_s: DELAY_RATIO * time_s):
+    with (
+        mock.patch.object(snapshot, "sample_delay_s", lambda time_s: DELAY_RATIO * time_s),
+        mock.patch.object(evaluation, "sample_delay_s", lambda time_s: DELAY_RATIO * time_s),
+    ):
         if arguments.threads:
             measure_threads(store, plans, arguments)
         store.close()

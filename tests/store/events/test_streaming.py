@@ -153,7 +153,8 @@ def test_reservation_is_constant_from_the_delay_to_the_last_read(large_store, mo
 
     monkeypatch.setattr(streaming, "read_parts", read_parts)
     monkeypatch.setattr(stopper, "wait_for_request", record_delay)
-    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: 100 * time_s)
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 0)
+    monkeypatch.setattr(evaluation, "sample_delay_s", lambda time_s: 100 * time_s)
     store.evaluate_plan(plan, stopper=stopper)
     assert delays_s == [pytest.approx(100 * get_patient_load_time_s(SCHEMA, "labs"))]
     assert len(sizes_bytes) > 10 and len(set(sizes_bytes)) == 1

@@ -110,14 +110,46 @@ def test_final_padding_outlasts_a_block_of_the_costliest_patients():
         assert max(times_s) <= padding.final_time_s + padding.final_ratio * costly_count
 
 
-def test_bitmaps_get_their_part_of_the_delay_at_full_length(store, monkeypatch):
+def test_bitmaps_get_an_independent_delay_in_wall_time(store, monkeypatch):
     plan = plan_expression("if(has_code(tags, 'a'), count(labs), 0)")
     stopper, delays_s = ScanStopper(0), []
     monkeypatch.setattr(stopper, "wait_for_request", delays_s.append)
-    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: 10 * time_s)
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda time_s: 3 * time_s)
+    monkeypatch.setattr(evaluation, "sample_delay_s", lambda time_s: 10 * time_s)
     for thread_count in (1, 2):
         store.evaluate_plan(plan, stopper=stopper, threads=ThreadAllocator(thread_count))
     assert delays_s == [pytest.approx(10 * delay.get_patient_bitmap_time_s(SCHEMA))]
+
+
+def test_grant_precedes_the_bitmaps_and_their_delay(store, monkeypatch):
+    """Otherwise the thread count of another scan would show when they end."""
+    plan = plan_expression("if(has_code(tags, 'a'), count(labs), 0)")
+    allocator, stopper, run_program = ThreadAllocator(2), ScanStopper(0), store._run_program
+    grant_counts = []
+
+    def record_grant_count(*_):
+        grant_counts.append(len(allocator._grants))
+
+    monkeypatch.setattr(store, "_run_program", lambda *it: record_grant_count() or run_program(*it))
+    monkeypatch.setattr(stopper, "wait_for_request", record_grant_count)
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 0)
+    store.evaluate_plan(plan, stopper=stopper, threads=allocator)
+    assert grant_counts[:2] == [1, 1]
+
+
+def test_late_worker_scales_only_the_remaining_delay(store, monkeypatch):
+    """Scaling the spent part would take 4 s, and make the earliest end depend on the scan."""
+    monkeypatch.setattr(snapshot, "sample_delay_s", lambda _: 1)
+    monkeypatch.setattr(evaluation, "get_worker_padding", lambda *_: WorkerPadding(slowdown=3))
+    allocator, start_s = ThreadAllocator(2), time.process_time()
+    with ThreadPoolExecutor(1) as executor:
+        clock_id = time.pthread_getcpuclockid(executor.submit(threading.get_ident).result())
+        with allocator.reserve_workers("ana", 0, 1):
+            future = executor.submit(store.evaluate_plan, PLAN, threads=allocator, analyst="ben")
+            wait_until(lambda: time.clock_gettime(clock_id) >= 0.6)
+        spent_s = time.clock_gettime(clock_id)
+        future.result()
+    assert spent_s + 4 * (1 - spent_s) <= time.process_time() - start_s < 3.5
 
 
 def test_thread_count_grows_smoothly_with_the_rows(monkeypatch):

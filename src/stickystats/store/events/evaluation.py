@@ -119,8 +119,6 @@ class EventEvaluation:
             )
             for vector in program
         ]
-        if self._bitmaps:
-            fill_bitmaps(self._bitmaps)
         arguments = (
             INSTRUCTION_SET,
             self._dtype.itemsize,
@@ -151,22 +149,27 @@ class EventEvaluation:
         worker_padding = get_worker_padding(
             plan.patient_time_s * options.is_delayed, self._row_count, bound_count
         )
-        # Work that the threads do not share needs its part of the delay at full length.
+        # Work that the threads do not share needs its own delay, in wall time.
         serial_time_s = stream.patient_time_s if stream else 0
         if max_worker_count:
             serial_time_s += len(self._bitmaps) * get_patient_bitmap_time_s(self._schema)
         # The first possible stop would show when the scan for the bitmaps ended.
         stop_delay_s = sample_delay_s(plan.patient_time_s) if self._bitmaps else 0
-        with stopper.allow_stop(stop_delay_s, reads_disk=bool(stream)), ExitStack() as cleanup:
-            if serial_time_s and delay_s:
-                stopper.wait_for_request(delay_s * serial_time_s / plan.patient_time_s)
-            if stream:
-                cleanup.callback(stream.discard_extents)
+        with ExitStack() as cleanup:
+            # Other scans see the grant in their thread counts, so it encloses every step.
             grant = cleanup.enter_context(
                 threads.reserve_workers(
                     options.analyst, max_worker_count, self._estimate_scratch_bytes(plan)
                 )
             )
+            if self._bitmaps:
+                fill_bitmaps(self._bitmaps)
+            cleanup.enter_context(stopper.allow_stop(stop_delay_s, reads_disk=bool(stream)))
+            if serial_time_s and options.is_delayed:
+                # The sleep's end shows in the CPU load, so it must be independent of `delay_s`.
+                stopper.wait_for_request(sample_delay_s(serial_time_s))
+            if stream:
+                cleanup.callback(stream.discard_extents)
             _run_in_arena(
                 *arguments,
                 (range_count, range_length),

@@ -22,17 +22,20 @@ static int64_t get_cpu_time_ns(void) {
     return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
 }
 
-/* Adds the thread's CPU time since its last charge to `*total_ns`, and returns that time. */
-static int64_t charge_time(Thread *thread, atomic_llong *total_ns) {
-    int64_t time_ns = get_cpu_time_ns() - thread->charged_at_ns;
-    thread->charged_at_ns += time_ns;
-    *total_ns += time_ns;
-    return time_ns;
-}
-
 /* Threads compete for memory, which raises a patient's CPU time. The delay must rise with it. */
 static double get_slowdown(Evaluation *evaluation) {
     return 1 + (double)evaluation->worker_count * evaluation->worker_slowdown;
+}
+
+/* Adds the thread's CPU time since its last charge, divided by the slowdown, to `*total_ns`.
+ * Returns the added time. Multiplying the delay instead would also scale its spent part when a
+ * worker joins, and the earliest possible end after a join would show the scan's CPU time. */
+static int64_t charge_time(Thread *thread, atomic_llong *total_ns) {
+    int64_t cpu_time_ns = get_cpu_time_ns() - thread->charged_at_ns;
+    int64_t time_ns = (int64_t)((double)cpu_time_ns / get_slowdown(thread->evaluation));
+    thread->charged_at_ns += cpu_time_ns;
+    *total_ns += time_ns;
+    return time_ns;
 }
 
 /* Besides the delay, each worker pads for as long as the last block can take. Otherwise the end
@@ -40,10 +43,9 @@ static double get_slowdown(Evaluation *evaluation) {
  * allowance, so a preempted thread cannot make the others use up the delay. The total CPU time is
  * then a function of sum_ns. */
 static double get_padding_left_ns(Evaluation *evaluation) {
-    double worker_count = (double)evaluation->worker_count;
-    double slowdown = get_slowdown(evaluation), delay_ns = slowdown * evaluation->delay_ns;
+    double worker_count = (double)evaluation->worker_count, delay_ns = evaluation->delay_ns;
     double sum_ns = (double)evaluation->scan_ns + delay_ns;
-    double final_ns = slowdown * evaluation->final_ns + evaluation->final_ratio * sum_ns;
+    double final_ns = evaluation->final_ns + evaluation->final_ratio * sum_ns;
     double allowed_ns = evaluation->binding_ns + (double)evaluation->serial_ns +
                         (double)(evaluation->range_count - 1) * final_ns;
     return delay_ns + worker_count * final_ns - (double)evaluation->padding_ns +
@@ -141,8 +143,7 @@ static bool run_task(Thread *thread, Task task) {
 static void advance_thread(Thread *thread, bool must_resume) {
     Evaluation *evaluation = thread->evaluation;
     if (!evaluation->has_started) {
-        double first_ns = get_slowdown(evaluation) * evaluation->first_padding_ns;
-        if (can_fit_batch(evaluation, first_ns - (double)evaluation->padding_ns))
+        if (can_fit_batch(evaluation, evaluation->first_padding_ns - (double)evaluation->padding_ns))
             pad_with_batch(thread, &evaluation->padding_ns);
         else evaluation->has_started = true;
         return;
