@@ -22,6 +22,7 @@ DESCRIPTIONS = {
     "timing": "whether any wait depends on one patient",
     "timing.event_pairs": "the pairs of requests that detect a patient at max_events",
     "timing.event_observer": "the same, by a request on another core",
+    "timing.event_threads": "both, for a scan on several threads or of a streamed table",
     "event_threads": "event scans by the number of threads, and by the memory limit",
     "event_release": "the latency of PhenotypeLibrary cohorts on a whole network",
     "interfaces": "HTTP, the Python client and the command",

@@ -55,11 +55,15 @@ PROBES = [
 ]
 
 
-def build_store(directory, event_count, code_count, period_count):
-    """Patient 0 has the given counts, and the others are the same in every store."""
-    generator, ids = np.random.default_rng(0), np.arange(_OTHER_PATIENT_COUNT + 1)
+def build_store(directory, event_count, code_count, period_count, other_count=_OTHER_PATIENT_COUNT):
+    """Patient 0 has the given counts, and the others are the same in every store.
+
+    Those beyond the first _OTHER_PATIENT_COUNT have no code of CODE_SETS.
+    """
+    generator, ids = np.random.default_rng(0), np.arange(other_count + 1)
     keys = np.r_[ids[1:].repeat(_OTHER_EVENT_COUNT), np.zeros(event_count, np.int64)]
     others = generator.integers(200, size=len(keys) - event_count)
+    others[_OTHER_PATIENT_COUNT * _OTHER_EVENT_COUNT :] |= 1
     period_days = 2 * np.r_[0 * ids[1:], np.arange(period_count)]
     tables = {
         "patients": {"id": ids, "birth_year": 1930 + ids % 90},

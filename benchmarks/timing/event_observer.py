@@ -63,7 +63,7 @@ def create_memory_observer(_store_path: Path):
     return lambda: values.take(generator.integers(len(values), size=10_000))
 
 
-_OBSERVERS = {"scan": create_scan_observer, "memory": create_memory_observer}
+OBSERVERS = {"scan": create_scan_observer, "memory": create_memory_observer}
 
 
 def run_observer(create_observer, store_path: Path, core: int, connection) -> None:
@@ -168,7 +168,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=100, help="per request and observer")
     parser.add_argument("--requests", nargs="+", choices=_REQUESTS, default=list(_REQUESTS))
-    parser.add_argument("--observers", nargs="+", choices=_OBSERVERS, default=list(_OBSERVERS))
+    parser.add_argument("--observers", nargs="+", choices=OBSERVERS, default=list(OBSERVERS))
     options, (core, other_core, *_) = parser.parse_args(), os.sched_getaffinity(0)
     os.sched_setaffinity(0, [core])
     print(f"{'':14}{'Slowdown beside, %':>18}{'':9}{'Pairs, known start':>28}{'Random start':>28}")
@@ -181,7 +181,7 @@ def main() -> int:
             code_count, text = _REQUESTS[name]
             store = patient_time.build_store(Path(directory) / name, 65_534, code_count, 1)
             for observer in options.observers:
-                arguments = (create_plan(text), _OBSERVERS[observer], other_core, options.seconds)
+                arguments = (create_plan(text), OBSERVERS[observer], other_core, options.seconds)
                 pair_counts.append(measure_request([empty_store, store], *arguments))
                 print(f"{name}, {observer}", flush=True)
     print(f"The fewest pairs: {min(pair_counts):,.0f}")
