@@ -156,7 +156,7 @@ def test_votes_from_before_a_restore_decide_nothing(network):
     votes = ((release_id, request.attempt, b""),)
     entry = commands.RecordVotes(b"call", state.log_sequence, 1, {}, votes)
     with network.withhold_calls(messages.Prepare, LAST_SITE):
-        network.query_history("site-a", "open")
+        network.submit(commands.VoidVotes("site-a"))
         network.propose(messages.encode(entry))
         network.flush()
         assert not request.is_decided

@@ -93,10 +93,13 @@ class CoordinatorObserver:
             self._inspect_leader_entry(entry, state)
         for name in self._closed_datasets:
             if state.datasets[name].staged_key is None:
-                sites = self._list_sites_with_lost_time(name, state)
+                epochs = self._get_lost_time_epochs(name, state)
                 coordinator_rollback.apply_copies(
-                    self._models[name], self._archive.find_network, sites
+                    self._models[name], self._archive.find_network, epochs
                 )
+        for name, model in self._models.items():
+            if name in state.datasets and state.datasets[name].is_open:
+                model.log.open_epoch = state.epoch
         for request in self._requests:
             self._inspect_request(request, state)
         for key in dict(writes):
@@ -111,14 +114,10 @@ class CoordinatorObserver:
             if model.on_entry:
                 model.on_entry(entry, state)
 
-    def _list_sites_with_lost_time(self, dataset_name, state):
+    def _get_lost_time_epochs(self, dataset_name, state):
         """`lost_time` checks that each had a cause, when its steward accounts for that time."""
         views = {name: site.datasets.get(dataset_name) for name, site in state.sites.items()}
-        return {
-            name
-            for name, view in views.items()
-            if view and view.lost_time_rollback_id == state.rollback_id
-        }
+        return {name: view.lost_time_epoch for name, view in views.items() if view}
 
     def _inspect_registry(self, state):
         for name, dataset in state.datasets.items():

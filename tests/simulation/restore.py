@@ -15,7 +15,7 @@ from stickystats.site.server.steward.history_server import (
     HistoryServer,
     ReadHistory,
 )
-from stickystats.steward.reconciliation import compare_ledgers
+from stickystats.steward.reconciliation import HistoryChanged, compare_ledgers
 from stickystats.steward.restore import RestorePlan
 from tests.simulation.scheduler import run_coroutine
 
@@ -80,6 +80,8 @@ class Restore:
                     return action(self, comparison)
             except UnansweredCall as call:
                 task = call.args[0]
+            except HistoryChanged:
+                return None
             answer = yield from task
             if isinstance(answer, Exception):
                 return None

@@ -34,8 +34,8 @@ def test_document_that_only_some_sites_have_sealed_is_detected(monkeypatch, conf
 
 
 def test_wrong_payer_of_a_conflicting_commit_is_detected(monkeypatch, conflict_preset):
-    def change_payer(machine, lost, network, create_copies=releases.create_copies):
-        for copy in create_copies(machine, lost, network):
+    def change_payer(*arguments, create_copies=releases.create_copies):
+        for copy in create_copies(*arguments):
             decision = replace(copy.decision, payer=ADMINISTRATOR)
             yield copy if decision.decision_number else replace(copy, decision=decision)
 

@@ -58,6 +58,10 @@ def _create_charges(entry: ChargedStatistics, draws: list[Difference]) -> Restor
     return RestoreCharges(entry.dataset, entry.snapshot, charges, restricted_ids=restricted_ids)
 
 
+class HistoryChanged(ValueError):
+    """Pages from two histories can both omit a decision."""
+
+
 class Comparison:
     """The differences are kept in `database`, since a lost ledger can have millions of draws."""
 
@@ -217,6 +221,10 @@ class Comparison:
     def _read_pages(self, section: Section, cursor: int) -> Iterator[HistoryPage]:
         while True:
             page = self._client.call_leader(ReadHistory(section, cursor, self._omits_definitions))
+            if page.rollback_id != self.remote.rollback_id:
+                raise HistoryChanged(
+                    "the coordinator was rolled back meanwhile; repeat the command"
+                )
             self.rosters |= {get_roster_id(roster): roster for roster in page.rosters}
             yield page
             if page.is_last:

@@ -98,6 +98,8 @@ def test_post_that_ends_with_a_drop_gets_the_charged_refusal(log):
     with pytest.raises(Problem) as error:
         post_with_missed_refusal(log, STATISTIC, drop_site)
     assert error.value.code == "roster_changed" and error.value.request_body
+    log.rotate_snapshot("site-a", "s1")
+    assert log.admit_count(STATISTIC, "ada", "key").release_id == error.value.release_id
 
 
 @pytest.mark.parametrize("is_expanded", [False, True])

@@ -18,7 +18,7 @@ from stickystats.site.state.commands import (
     RecordRestore,
     SetBudget,
 )
-from stickystats.steward.reconciliation import compare_ledgers
+from stickystats.steward.reconciliation import HistoryChanged, compare_ledgers
 from stickystats.steward.restore import RestorePlan
 from tests.coordinator.state.registry.test_schemas import create_schema
 from tests.simulation.direct import SITE_NAMES
@@ -116,20 +116,18 @@ def lost_catalogue(monkeypatch):
             return call_leader(request)
 
         monkeypatch.setattr(client, "call_leader", roll_back_before_catalogue)
-        with compare_ledgers(client) as comparison:
-            RestorePlan(comparison).apply(client)
+        with pytest.raises(HistoryChanged), compare_ledgers(client):
+            pass
+        assert site.get_account() == ("0", "0")
+        restore_site(coordinator, site)
     for _ in range(3):
         finish_repair(coordinator)
     return coordinator
 
 
-def test_open_decision_is_charged_once_without_the_catalogue(lost_catalogue):
-    lost_catalogue.assert_charged_everywhere("0.2")
+def test_restore_that_spans_a_rollback_is_repeated(lost_catalogue):
+    assert lost_catalogue.get_coordinator_accounts() == lost_catalogue.get_site_accounts()
     assert get_quota_charges(lost_catalogue, "ada") == ["0.1"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site lacks the first decision")
-def test_free_draw_of_an_open_decision_stays_free_without_the_catalogue(lost_catalogue):
     assert get_quota_charges(lost_catalogue, "ben") == ["0.1"]
 
 

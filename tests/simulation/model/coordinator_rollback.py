@@ -99,13 +99,16 @@ def record_copy(model, copy, is_closed):
         _charge_reporters(model, copy)
 
 
-def apply_copies(model, find_network, sites_with_lost_time):
+def apply_copies(model, find_network, lost_time_epochs):
     """Before the gate opens, each record that was reported is applied in its first order."""
     copies, model.log.copies = model.log.copies, []
     for copy in sorted(copies, key=lambda item: (not item.decision.payer, item.decision.sort_key)):
         attempt = model.attempts[copy.decision.attempt]
-        is_accounted = limits.is_accounted_by_steward(attempt, copy.snapshots, sites_with_lost_time)
-        if is_accounted or not copy.decision.decision_number:
+        epoch = copy.decision.epoch
+        sites = {name for name, lost_epoch in lost_time_epochs.items() if lost_epoch > epoch}
+        is_accounted = limits.is_accounted_by_steward(attempt, copy.snapshots, sites)
+        is_late = epoch < model.log.open_epoch  # The gate has been open since.
+        if is_accounted or is_late or not copy.decision.decision_number:
             _charge_reporters(model, copy)
         elif find_network(copy.network_snapshot_id):
             charges.apply_decision(model, attempt)

@@ -93,6 +93,7 @@ class LogState:
     # These serve `coordinator_rollback`.
     network_snapshot_ids: set = field(default_factory=set)  # Each that has been current.
     interrupted_ids: set = field(default_factory=set)  # Of requests open when an epoch started.
+    open_epoch: int = 0  # The latest in which the dataset was open.
     copies: list = field(default_factory=list)  # Reported records, until the gate opens.
     recovered_ids: set = field(default_factory=set)  # The release ids of all reported records.
     reported_commits: set = field(default_factory=set)  # Pairs of a site and a release id.

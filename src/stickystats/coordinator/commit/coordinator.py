@@ -256,6 +256,7 @@ class Coordinator:
             self._get_position,
             self.submit,
             self._start_assembly,
+            self._get_time_ms,
         )
         self.repairs = RepairScheduler(services, self._origin + term.to_bytes(8))
         self.driver = Driver(
@@ -501,13 +502,14 @@ class Coordinator:
                 position = self._get_position(link)
                 staged = scan_staged_requests(self.machine, link.name, query.cursor)
                 page = read_history(self.machine, link.name, position, query, self.signer, staged)
-                page = replace(page, rollback_id=self.machine.state.rollback_id)
+                state = self.machine.state
+                page = replace(page, rollback_id=state.rollback_id, epoch=state.epoch)
                 self._history_pages.append((peer, encode(page)))
                 self._request_flush()
 
         if not self.driver or self._history_query_counts[link.name] >= MAX_PENDING_QUERIES_PER_SITE:
             return
-        if (query.section, query.cursor) != ("open", 0):
+        if (query.section, query.cursor, query.is_restoring) != ("open", 0, True):
             self._history_query_counts[link.name] += 1
             # Without the read barrier, a deposed leader would omit the latest charges.
             self._group.request_read(answer_query)
@@ -568,7 +570,8 @@ class Coordinator:
         questions, link.unresolved_attempts = link.unresolved_attempts, ()
         if not questions or self.machine.state.select_suspended_sites([link.name]):
             return ()
-        outcomes = filter(None, map(self.machine.admission.decisions.find_outcome, questions))
+        find_outcome = self.machine.admission.decisions.find_outcome
+        outcomes = filter(None, (find_outcome(link.name, question) for question in questions))
         return tuple(
             replace(item, decision=item.decision and self.signer.sign_decision(item.decision))
             for item in outcomes

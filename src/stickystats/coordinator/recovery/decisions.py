@@ -27,9 +27,15 @@ from stickystats.coordinator.state.model import CoordinatorState, Request, Reque
 from stickystats.coordinator.state.registry.schemas import find_schema_version, get_schema_versions
 from stickystats.coordinator.state.request_parts import RecordedVotes
 from stickystats.privacy.amounts import parse_amount
-from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, encode
+from stickystats.protocol.messages import NETWORK_SCHEMA_MARKER, DecisionRecord, Refusal, encode
 from stickystats.query.identity import get_statistic_id, hash_fields
 
+PARTIAL_COMMIT_REFUSAL = Refusal(
+    "unavailable",
+    "the coordinator was rolled back, and only some sites still have their commit of the release; "
+    "send it again, which gives the same bytes and charges no draw twice",
+    is_charged=True,
+)
 STAGED_PREFIX = b"R"
 STAGED_INDEX_PREFIX = b"S"  # By attempt number and release id: the keys of its staged copies.
 
@@ -45,16 +51,28 @@ def is_decision_known(machine: CoordinatorMachine, release_id: bytes, attempt: i
 
 
 def list_sites_with_lost_time(
-    machine: CoordinatorMachine, dataset: str, sites: Iterable[str]
+    machine: CoordinatorMachine, dataset: str, sites: Iterable[str], epoch: int
 ) -> list[str]:
-    """Return those of `sites` that were rolled back together with the coordinator, this time."""
+    """Return those of `sites` that were rolled back together with the coordinator after `epoch`."""
     views = {site: machine.registry.get_view(site, dataset) for site in sorted(sites)}
-    rollback_id = machine.state.rollback_id
-    return [
-        site
-        for site, view in views.items()
-        if view and rollback_id and view.lost_time_rollback_id == rollback_id
-    ]
+    return [site for site, view in views.items() if view and view.lost_time_epoch > epoch]
+
+
+def can_charge_all_sites(
+    machine: CoordinatorMachine,
+    name: str,
+    decision: DecisionRecord,
+    missing_sites: Iterable[str] = (),
+) -> bool:
+    """Return whether the `missing_sites`, which have not reported it, still hold their votes."""
+    dataset = machine.state.datasets[name]
+    # Past an open gate they have asked about it, and aborted it.
+    is_unanswered = not dataset.is_open and decision.epoch >= dataset.opened_epoch
+    return (
+        bool(decision.decision_number)
+        and is_unanswered
+        and not list_sites_with_lost_time(machine, name, missing_sites, decision.epoch)
+    )
 
 
 def has_uncharged_draws(machine: CoordinatorMachine, copied: CopiedDecision) -> bool:
@@ -141,12 +159,8 @@ def _apply_decision(machine: CoordinatorMachine, copied: CopiedDecision) -> None
     network = machine.archive.find_network(copied.network_snapshot_id)
     if network is None or isinstance(machine.archive.get_release(request.release_id), Redirect):
         _charge_reporters(machine, copied, request)
-    elif (
-        decision.decision_number
-        and not dataset.is_open
-        and not list_sites_with_lost_time(
-            machine, copied.dataset, network.snapshots_by_site.keys() - copied.snapshots.keys()
-        )
+    elif can_charge_all_sites(
+        machine, copied.dataset, decision, network.snapshots_by_site.keys() - copied.snapshots
     ):
         request.restrictions = decision.restrictions
         _charge_all_sites(machine, copied, request)
@@ -185,6 +199,9 @@ def _charge_reporters(
         machine.archive.put_network(request.network_snapshot_id, record)
         machine.admission.ledger.charge_unreserved(request.copy(release_id=b""))
         machine.admission.catalogue.add_entry(request, has_document=False)
+        pending = machine.state.requests.get(request.release_id)
+        if pending and request.analyst and not machine.state.datasets[copied.dataset].is_open:
+            machine.admission.aborts.withdraw_request(pending, PARTIAL_COMMIT_REFUSAL)
 
 
 def _create_request(copied: CopiedDecision) -> Request:

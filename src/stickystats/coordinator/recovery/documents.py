@@ -238,8 +238,8 @@ class DocumentCollector:
         view = self._services.machine.registry.get_view(site, dataset)
         if is_uncommitted:
             detail = (
-                f"{site} has no commit of the decided release, since the coordinator was rolled "
-                "back; send it again, which gives the same bytes and costs no further quota"
+                f"{site} has no commit of the decided release; send it again, which gives the same "
+                "bytes and costs no further quota"
             )
             release.refusal = Refusal("unavailable", detail, (site,))
             run.add_notice(

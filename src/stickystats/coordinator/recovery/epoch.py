@@ -82,7 +82,7 @@ def continue_epoch_sweeps(machine: CoordinatorMachine) -> None:
             if not (admission.drops.end_request(request) or request.is_decided):
                 admission.aborts.withdraw_request(request, EPOCH_REFUSAL)
         if sweep.is_finished:
-            dataset.epoch_sweep = None
+            dataset.epoch_sweep, dataset.opened_epoch = None, machine.state.epoch
             admission.gate.record_lost_roster(name)
 
 

@@ -174,6 +174,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
         return offset.charged + (self.common_account.charged if site in self.common_sites else 0)
 
     epoch_sweep: Sweep | None = None  # From a rollback until the dataset has recovered.
+    opened_epoch: int = 0  # The latest whose sweep has finished.
     staged_key: bytes | None = None  # Of the next one to apply; see `recovery.decisions`.
 
     @property

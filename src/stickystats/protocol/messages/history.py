@@ -87,6 +87,7 @@ class HistoryPage(Message, frozen=True, tag=16):
     rosters: tuple[Roster, ...] = ()  # Those of `charges`.
     notices: tuple[Text, ...] = ()  # What no further repair can recover.
     draws: tuple[ChargedDraws, ...] = ()
+    epoch: Number = 0  # The coordinator's.
 
 
 class RecoveryQuery(Message, frozen=True, tag=17):

@@ -75,7 +75,7 @@ class DatasetView(Message, frozen=True):
     published_ms: Number = 0
     change_ids: dict[str, tuple[bytes, ...]] = msgspec.field(default_factory=dict)  # By setting.
     settings_signature: bytes = b""
-    lost_time_rollback_id: bytes = b""  # The coordinator's latest that coincided with the site's.
+    lost_time_epoch: Number = 0  # Its steward accounts for the lost decisions of earlier epochs.
 
 
 class SchemaRange(Message, frozen=True):
@@ -180,3 +180,7 @@ class Acknowledgement(Message, frozen=True, tag=2):
     outcomes: AttemptOutcomes = ()  # Of those `Status.unresolved_attempts` that have one.
     cancellations: tuple[Cancellation, ...] = ()  # After its `last_cancellation_ids`.
     catalogue_size: Number = 0  # At `log_position`; see `SiteState.catalogue_cursor`.
+
+    @property
+    def epoch(self) -> int:
+        return self.log_position.epoch if self.log_position else 0

@@ -398,7 +398,7 @@ class Participant:
         is_unchecked = state.is_cold_start_unchecked or state.is_resume_unchecked
         is_due = (state.is_restore_unchecked and is_fresh) or (is_unchecked and is_final)
         if is_due or rollback_id != state.coordinator_rollback_id:
-            fields = (rollback_id, is_final, self._get_expected_rollback_id(message))
+            fields = (rollback_id, is_final, self._get_expected_rollback_id(message), message.epoch)
             self._propose(commands.CheckCoordinator(self._get_time_ms(), *fields))
 
     def _apply_outcomes(self) -> None:

@@ -313,6 +313,7 @@ class CheckCoordinator(Entry, frozen=True, tag=19):
     is_final: bool = True  # Otherwise the coordinator may still find that it was rolled back.
     # If set, the entry changes only a ledger that has this id. A delayed message has an older one.
     expected_rollback_id: bytes | None = None
+    epoch: int = 0  # The coordinator's.
 
 
 class RecordLogPosition(Entry, frozen=True, tag=70):

@@ -92,7 +92,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     withdrawal_id: bytes = b""  # That of the latest publication with `retire_previous`.
     are_sources_lost: bool = False  # A rollback lost the publication of the current snapshot.
     has_unaccounted_time: bool = False  # Both sides were rolled back, so charges may be missing.
-    lost_time_rollback_id: bytes = b""  # The coordinator's then. It outlasts `site account`.
+    lost_time_epoch: int = 0  # The coordinator's latest in that time. It outlasts `site account`.
     source_reports: dict[str, SourceReport] = {}  # By host. They supersede `source_hosts`.
     is_unwatched: bool = False  # The steward chose to have no `sources` checked.
     lost_spending: int = 0  # The sum of each `AccountForLostTime`; subtracted from any new total.
@@ -221,7 +221,7 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
             unit=self.unit,
             lost_spending=format_amount(self.lost_spending),
             change_ids=dict(self.change_ids),
-            lost_time_rollback_id=self.lost_time_rollback_id,
+            lost_time_epoch=self.lost_time_epoch,
         )
 
 

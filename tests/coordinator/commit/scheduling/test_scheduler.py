@@ -1,3 +1,4 @@
+from functools import partialmethod
 from itertools import count
 
 import pytest
@@ -7,6 +8,7 @@ from stickystats.coordinator.commit.scheduling.backlog import Backlog
 from stickystats.coordinator.commit.scheduling.scheduler import Scheduler
 from stickystats.coordinator.state.admission.cancellation import CANCELLED_REFUSAL
 from stickystats.coordinator.state.model import Request, Requester
+from stickystats.protocol.messages import VOTE_SIGNATURE_BYTES
 from stickystats.query.statistics.weight import MAX_LIGHT_VALUES
 
 HEAVY = 20_000
@@ -95,6 +97,16 @@ def test_light_attempts_never_wait_for_a_queue_of_heavy_ones():
         queue.close(light)
         if index % 100 == 0:
             queue.close(heavy.pop(0))
+
+
+@pytest.mark.parametrize("site_count", [262, 1000])
+def test_window_bounds_the_vote_signatures_that_repeated_prepares_send(site_count, monkeypatch):
+    queue, signatures = Queue(site_count), bytes(site_count * VOTE_SIGNATURE_BYTES)
+    monkeypatch.setattr(Scheduler, "start", partialmethod(Scheduler.start, repeats_votes=True))
+    for _ in range(limits.MAX_ACTIVE_ATTEMPTS):
+        queue.add("ana").votes.signatures = signatures
+    sent_bytes = len(queue.start_all()[1:]) * site_count * len(signatures)
+    assert 0 < sent_bytes <= limits.MAX_ACTIVE_BYTES
 
 
 def test_floor_is_the_oldest_open_attempt():

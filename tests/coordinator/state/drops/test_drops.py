@@ -95,7 +95,7 @@ def test_second_drop_ends_the_abort_that_waits_for_its_site(log):
     log.change_roster([SPARE_SITE])
     assert not log.requests
     question = UnresolvedAttempt(DATASET, request.attempt, request.release_id)
-    assert log.machine.admission.decisions.find_outcome(question).decision is None
+    assert log.machine.admission.decisions.find_outcome(SITES[0], question).decision is None
 
 
 def test_admission_logs_no_body(log):

@@ -139,13 +139,19 @@ class ReleaseHandlers:
             await self._authenticator.confirm_token(caller.token_hash)
             release_id = await self._admit_request(caller, request, key)
         request.body = b""  # A long-poll lasts minutes.
-        while isinstance(
-            result := await self._wait_for_response(caller, release_id, view, deadline_s), Redirect
-        ):
-            archive = self._backend.machine.archive
-            release_id = follow_source(archive, release_id, request.source_digest)
-        if key is not None and request.selected_body:
-            await self._check_released_key(caller, key, request.selected_body, release_id, result)
+        parsed, archive = request.selected_body, self._backend.machine.archive
+        try:
+            while isinstance(
+                result := await self._wait_for_response(caller, release_id, view, deadline_s),
+                Redirect,
+            ):
+                release_id = follow_source(archive, release_id, request.source_digest)
+        except Problem as problem:
+            if key is not None and parsed and problem.release_id:  # It is charged.
+                await self._check_released_key(caller, key, parsed, release_id, is_pending=False)
+            raise
+        if key is not None and parsed:
+            await self._check_released_key(caller, key, parsed, release_id, not result.release_id)
         if result.release_id:
             try:
                 self._authenticator.check_local_token(caller.token_hash)
@@ -196,7 +202,7 @@ class ReleaseHandlers:
         return stored
 
     async def _check_released_key(
-        self, caller: Caller, key: str, parsed: ParsedBody, release_id: bytes, result: ApiResponse
+        self, caller: Caller, key: str, parsed: ParsedBody, release_id: bytes, is_pending: bool
     ) -> None:
         """A waiting call misses the refusal that releases its key, if an equal request follows.
 
@@ -205,7 +211,7 @@ class ReleaseHandlers:
         machine, idempotency_id = self._backend.machine, get_idempotency_id(caller.name, key)
         if machine.archive.get_idempotency(idempotency_id) is not None:
             return
-        if result.release_id:
+        if not is_pending:
             network_id = self._get_network_id(release_id)
         else:
             request = machine.state.requests[release_id]
@@ -227,9 +233,9 @@ class ReleaseHandlers:
 
     def _read_network_id(self, release_id: bytes) -> bytes:
         archive = self._backend.machine.archive
-        saved = archive.get_release(release_id)
-        assert isinstance(saved, Saved)
-        return archive.get_catalogue_entry(saved.number).network_snapshot_id
+        release = archive.get_release(release_id)
+        assert isinstance(release, Saved | Unpublished)
+        return archive.get_catalogue_entry(release.number).network_snapshot_id
 
     async def _admit_first_time(
         self, caller: Caller, request: ApiRequest, key: str | None

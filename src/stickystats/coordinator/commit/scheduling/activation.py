@@ -137,7 +137,9 @@ class AttemptQueue:
             assert request is not None
             checked_links = links
             may_be_unaudited = self._may_be_unaudited(request)
-            lane = scheduler.start(request, len(links), may_be_unaudited)
+            # The sites have forgotten an attempt that they committed before a rollback.
+            repeats_votes = bool(request.decision and request.decision.epoch < self._state.epoch)
+            lane = scheduler.start(request, len(links), may_be_unaudited, repeats_votes)
             is_heavy = lane != "light"
             attempt = self.active[request.attempt] = Attempt(request, is_heavy, may_be_unaudited)
             self._batchers[attempt.is_heavy].add_attempt(attempt)

@@ -128,13 +128,15 @@ class Scheduler:
         request: Request,
         site_count: int,
         may_be_unaudited: bool = False,
+        repeats_votes: bool = False,
     ) -> Lane:
         self._start_count += 1
         _, (analyst, lane) = self._queued[request.attempt]
         self._queues.move_to_end((analyst, lane))
         self._dequeue_request(request)
         reply_bytes = get_reply_size(0, request.value_count)  # The shares belong to the batch.
-        size_bytes = 0
+        # A repeated prepare sends every site's vote signature to every site.
+        size_bytes = site_count * len(request.votes.signatures) if repeats_votes else 0
         if lane == "light":
             site_count = min(site_count, MAX_COUNTED_LIGHT_SITES)
         if not request.withdrawal:

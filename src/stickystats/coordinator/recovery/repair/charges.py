@@ -17,7 +17,7 @@ from stickystats.query.statistics.pricing import get_definition_cost
 
 
 def create_copies(
-    machine: CoordinatorMachine, lost: LostRelease, network: FoundNetwork | None
+    machine: CoordinatorMachine, lost: LostRelease, network: FoundNetwork | None, now_ms: int
 ) -> Iterator[CopiedDecision]:
     """Yield one entry per group of sites that agree, so each changes only its own account."""
     decision = find_decision(machine, lost)
@@ -29,7 +29,7 @@ def create_copies(
             continue
         first = _select_record(records.values())
         times_ms = {site: record.time_ms for site, record in records.items()}
-        time_ms = min(times_ms.values())
+        time_ms = min(now_ms, *times_ms.values())  # No signature covers a site's time.
         yield CopiedDecision(
             name,
             network.network_id if network and decision else b"",

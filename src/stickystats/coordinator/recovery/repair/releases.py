@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator
 from functools import partial
 
 from stickystats.coordinator.recovery.decisions import (
+    can_charge_all_sites,
     has_uncharged_draws,
     is_decision_known,
     list_sites_with_lost_time,
@@ -73,7 +74,9 @@ class ReleaseCopier:
             is_complete = self._check_release(lost, network)
             copies += [
                 copied
-                for copied in create_copies(machine, lost, network)
+                for copied in create_copies(
+                    machine, lost, network, self._run.services.get_time_ms()
+                )
                 if not is_decision_known(machine, lost.release_id, copied.decision.attempt)
                 and (is_complete or has_uncharged_draws(machine, copied))
             ]
@@ -96,20 +99,17 @@ class ReleaseCopier:
             return False
         is_recorded = self._archive.find_network(network.network_id) is not None
         name = next(iter(lost.records.values())).dataset
-        dataset, missing_sites = (
-            state.datasets[name],
-            network.snapshots.keys() - lost.records.keys(),
-        )
-        for site in list_sites_with_lost_time(
-            run.machine, name, missing_sites & reader.listed_sites
-        ):
+        missing_sites = network.snapshots.keys() - lost.records.keys()
+        epoch = lost.decision.epoch if lost.decision else 0
+        denying_sites = missing_sites & reader.listed_sites
+        for site in list_sites_with_lost_time(run.machine, name, denying_sites, epoch):
             run.add_notice(
                 f"{site} was rolled back too, and lacks commits that other sites have; any "
                 "release that was published returns when its request is sent again"
             )
-        if is_recorded and lost.decision and lost.decision.decision_number and not dataset.is_open:
+        if is_recorded and lost.decision and can_charge_all_sites(run.machine, name, lost.decision):
             return True
-        if missing_sites & reader.listed_sites - run.failed_sites - reader.truncated_sites:
+        if denying_sites - run.failed_sites - reader.truncated_sites:
             return False  # One of them has not committed it, and now never will.
         self.awaited_sites |= missing_sites
         if unknown_sites := sorted(missing_sites - state.sites.keys()):

@@ -51,6 +51,7 @@ class LeaderServices:
     get_position: Callable[[Link], Position | None]
     submit_command: Callable[[Command, Callable[[Outcome], None]], object]
     start_assembly: Callable[[BatchJob], None]
+    get_time_ms: Callable[[], int]
 
 
 class RepairRun:

@@ -100,7 +100,7 @@ class Decisions:
         fields = (attempt, release_id, entry.network_snapshot_id, entry.restrictions)
         return origin.decision or DecisionRecord(0, 0, *fields, origin.analyst)
 
-    def find_outcome(self, question: UnresolvedAttempt) -> AttemptOutcome | None:
+    def find_outcome(self, site: str, question: UnresolvedAttempt) -> AttemptOutcome | None:
         """Return None while a decision can still follow, or a lost one can still be reported."""
         state, (name, attempt) = self._state, (question.dataset, question.attempt)
         # A higher number is of a later leader, or of entries that a rollback lost.
@@ -110,7 +110,10 @@ class Decisions:
             return None
         if (request := state.requests.get(question.release_id)) and request.attempt == attempt:
             return None  # Its own calls end it.
-        return AttemptOutcome(name, attempt, self.find_decision(attempt, question.release_id))
+        decision = self.find_decision(attempt, question.release_id)
+        network = decision and self._archive.find_network(decision.network_snapshot_id)
+        is_outsider = network and site not in network.snapshots_by_site  # It names the payer.
+        return AttemptOutcome(name, attempt, None if is_outsider else decision)
 
     def list_contexts(self, request: Request) -> Contexts:
         """Return what a repair could not derive from the sites' snapshots and rosters."""

@@ -63,8 +63,11 @@ class UnpublishedReleases:
             dataset = self._get_network(release).record.dataset
             refused = RefusedRelease(replace(refusal, is_charged=True), dataset=dataset)
             self._archive.put_release(release_id, refused)
-            for key_group in () if refused.is_retryable else release.key_groups:
-                self._archive.release_key_group(key_group)
+            for key_group in release.key_groups:
+                if refused.is_retryable:
+                    self._archive.abort_key_group(key_group)
+                else:
+                    self._archive.release_key_group(key_group)
             self._stop_waiting(release)
 
     def get_refusal(self, release: Unpublished) -> Refusal:

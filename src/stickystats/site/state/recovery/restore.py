@@ -110,14 +110,15 @@ class Restoration:
             state.has_lost_time, state.is_cold_start_unchecked = True, False
             for name, dataset in state.datasets.items():
                 dataset.has_unaccounted_time = True
-                dataset.lost_time_rollback_id = entry.rollback_id
                 detail = "the coordinator was rolled back too"
                 self._audit.append(AuditEvent(LOST_TIME_KIND, state.time_ms, name, detail))
-                state.event_number = state.sequence
                 # The steward may have raised t or disallowed pooled output in the lost time.
                 policy = replace(dataset.policy, pooled_max_colluding=None, pooled_roster_id=None)
                 # The same applies to the standing approval. A new one counts from the same roster.
                 self._set_policy(name, replace(policy, max_dropped_sites=0))
+        for dataset in state.datasets.values():
+            if dataset.has_unaccounted_time and dataset.lost_time_epoch < entry.epoch:
+                dataset.lost_time_epoch, state.event_number = entry.epoch, state.sequence
         state.coordinator_rollback_id, state.is_restore_unchecked = entry.rollback_id, False
 
     def account_for_lost_time(self, dataset: Dataset, command: commands.AccountForLostTime) -> None:
