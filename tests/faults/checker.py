@@ -131,7 +131,10 @@ def _is_estimate_of_lost_release(history: History, estimate: Estimate) -> bool:
     if estimate.status != 200:  # Its network snapshot can be lost too.
         return (estimate.status, estimate.fields.get("code")) == (404, "not_found")
     if estimate.fields.get("id") != estimate.release_id:
-        return is_pooled  # A steward's later `max_colluding` gives the request another id.
+        if is_pooled:  # A steward's later `max_colluding` gives the request another id.
+            return True
+        if not history.overlaps_action("roster", loss_s, estimate.start_s):
+            return False  # So does a roster that has the pinned sites again, but nothing else.
     return estimate.fields.get("saved") is False
 
 

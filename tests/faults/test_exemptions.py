@@ -6,7 +6,7 @@ from tests.faults.analysts import REVOKED_ANALYST
 from tests.faults.cancellation_checks import has_revocation
 from tests.faults.checker import check_estimates_find_saved_releases
 from tests.faults.history import History, Release
-from tests.faults.record import Action, Call, Catalogue, Estimate, Record, Request
+from tests.faults.record import NETWORK, Action, Call, Catalogue, Estimate, Record, Request
 
 RELEASE_ID = "ab" * 32
 
@@ -53,6 +53,14 @@ def test_lost_release_is_new_only_until_its_republication(start_s, status, field
     history = create_history(Estimate(RELEASE_ID, "url", start_s, status, fields))
     history.forgotten_losses[RELEASE_ID] = (10, False)
     history.releases[RELEASE_ID] = Release(RELEASE_ID, {}, (), {}, 20)
+    assert (not list(check_estimates_find_saved_releases(history))) == is_accepted
+
+
+@pytest.mark.parametrize(("change_s", "is_accepted"), [(8, False), (12, True), (16, False)])
+def test_lost_release_has_another_id_only_after_a_roster_change(change_s, is_accepted):
+    estimate = Estimate(RELEASE_ID, "url", 15, 200, {"id": "cd" * 32, "saved": False})
+    history = create_history(estimate, Action("roster", NETWORK, "", change_s, change_s + 1))
+    history.forgotten_losses[RELEASE_ID] = (10, False)
     assert (not list(check_estimates_find_saved_releases(history))) == is_accepted
 
 
