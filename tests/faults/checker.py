@@ -36,6 +36,7 @@ from tests.faults.history import History, Release, is_charged, is_forbidden, is_
 from tests.faults.processes import create_process_pool
 from tests.faults.record import NETWORK, Call, Estimate, Failure, Json, Record
 from tests.support import oracle
+from tests.support.api import has_valid_reasons
 
 _PENDING_FIELDS = {"id", "status", "waiting_for", "reasons"}
 _PROBLEM_FIELDS = {"type", "title", "status", "code", "detail", "sites", "earlier"}
@@ -104,6 +105,7 @@ def check_other_responses_have_no_values(history: History) -> Iterator[str]:
         is_invalid = call.status == 400 and call.has_syntax_error
         is_expected = call.status in _EXPECTED_STATUSES or is_unauthenticated or is_invalid
         is_expected |= call.status == 404 and _may_be_lost(history, call.release_id)
+        is_expected &= has_valid_reasons(call.fields)
         if not is_expected or call.fields.keys() - allowed_fields:
             yield f"unexpected response: {call}"
 

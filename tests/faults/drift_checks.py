@@ -42,6 +42,9 @@ def _get_first_request_s(history: History, release: Release, drift: Action) -> f
 
 def _may_skip_holder(history: History, drift: Action, request_s: float, release: Release) -> bool:
     """The holder must be down during the request, and no refusal may have shown the drift."""
+    sites = (sample.sites.get(drift.site, {}) for sample in history.coordinator_samples)
+    if all((site.get("policy") or {}).get("requires_source", True) for site in sites):
+        return False
     faults = _list_holder_faults(history, drift)
     is_down = any(
         fault.start_s < release.first_seen_s

@@ -350,6 +350,10 @@ def leak_value(record):
     find_call(record, status=202).fields["values"] = [1]
 
 
+def leak_value_as_a_reason(record):
+    find_call(record, status=202).fields |= {"waiting_for": [SITE], "reasons": {SITE: "1"}}
+
+
 def strand_request(record):
     call = find_call(record, method="GET", is_final=True, status=200)
     record.events.append(replace(call, status=202, end_s=LATER_S, document_digest=None))
@@ -757,6 +761,7 @@ EXPECTED_CHECKS = {
     charge_quota_for_each_rotation: "P4 check_quota_charges",
     serve_blocked_analyst: "P8 check_policies_are_enforced",
     leak_value: "P6 check_other_responses_have_no_values",
+    leak_value_as_a_reason: "P6 check_other_responses_have_no_values",
     strand_request: "P7 check_accepted_requests_finish",
     leave_pending_release: "P7 check_accepted_requests_finish",
     leave_reservation: "P7 check_no_reservation_remains",

@@ -4,6 +4,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from decimal import Decimal
+from itertools import product
 
 from stickystats.client.verification import decode_roster
 from stickystats.demo.synthetic import SCHEMA_PATH
@@ -12,6 +13,15 @@ from stickystats.steward.client import StewardClient
 from tests.support.network import wait_until
 from tests.support.oracle import Oracle, check_document
 from tests.support.policies import create_policy_command
+
+# Those of a connected site in which new releases wait, as docs/runbook.md lists them.
+DELAYING_STATES = (
+    "incompatible_version",
+    "restoring",
+    "source_unavailable",
+    "store_missing",
+    "disk_full",
+)
 
 
 def build_count(minimum_age, rho="0.01"):
@@ -30,11 +40,21 @@ def check_problem(response, status, code):
     return problem
 
 
+def has_valid_reasons(pending):
+    """Return whether the fields of a 202 have only known reasons, of groups that it waits for."""
+    allowed = {
+        *product(pending.get("waiting_for", ()), DELAYING_STATES),
+        ("coordinator", "disk_full"),
+    }
+    return pending.get("reasons", {}).items() <= allowed
+
+
 def check_pending(response):
     """Assert that `response` is a 202 with no value in it, and return its fields."""
     assert response.status == 202, response.body
     pending = response.json()
     assert pending.keys() - {"reasons"} == {"id", "status", "waiting_for"}
+    assert has_valid_reasons(pending), pending
     assert pending["status"] == "pending"
     assert response.headers["Location"] == f"/v1/releases/{pending['id']}"
     return pending
