@@ -127,6 +127,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [event-semi-joins.md](event-semi-joins.md) | Scanning only the patients who have a required criterion's codes |
 | [event-speed.md](event-speed.md) | The speed of event scans |
 | [event-tables.md](event-tables.md) | Which cohort definitions one row per person can express, and a design for event tables |
+| [event-threads-review.md](event-threads-review.md) | Review and timing probes of threaded and streamed scans (P9) |
 | [event-threads.md](event-threads.md) | Sharing an event scan and its delay among threads |
 | [event-timing.md](event-timing.md) | Hiding one patient's events |
 | [event-timing-review.md](event-timing-review.md) | Review of the timing protection for events (P9) |

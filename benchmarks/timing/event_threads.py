@@ -5,7 +5,8 @@
 The stores have 262,144 patients, and differ in one at `max_events`. `--threads 0` streams the
 table. The request's own wait is measured with the least delay, so that only the final padding
 covers the last block. An observer on another core estimates the duration of a long scan within
-its padding. The exit status is 1 if either needs fewer than 100,000 pairs.
+its padding, and as a control between two sleeps. The exit status is 1 unless the wait's 95%
+interval and any successful observer need 100,000 pairs, so a busy machine needs more `--seconds`.
 """
 
 import argparse
@@ -35,6 +36,7 @@ from stickystats.store.table_cache import TableCache
 _PATIENT_COUNT = 262_144
 _DELAY_RATIO = 90  # In units of d. The observer's requests have half of the mean delay.
 _BIN_S = 0.001
+_CONTROL_SLEEP_S = 0.2
 
 
 def build_large_store(directory: Path, event_count: int) -> Path:
@@ -96,21 +98,32 @@ def measure_observer(time_request, observer_arguments, shift_s: float, duration_
     connection.recv()
     scans_s, requests_s, stop_s = [], [], time.monotonic() + duration_s
     while time.monotonic() < stop_s:
+        time.sleep(_CONTROL_SLEEP_S)
         scans_s.append(time_request(None))
+        time.sleep(_CONTROL_SLEEP_S)
         requests_s.append(time_request(_DELAY_RATIO))
     connection.send(None)
     ends_s = connection.recv()
     process.join()
     scan_s = np.median(np.diff(scans_s))
-    errors_s = np.abs([estimate_scan_duration_s(ends_s, *it) - scan_s for it in requests_s])
-    deviation_s = 1.48 * np.median(errors_s)  # That of a normal distribution.
-    pair_count = (
-        2 * (Z_SCORE * deviation_s / shift_s) ** 2 if deviation_s < scan_s / 2 else math.inf
+    controls_s = np.add(scans_s, [-_CONTROL_SLEEP_S, _CONTROL_SLEEP_S])
+    control_error_s, error_s = (
+        # The factor gives the standard deviation of a normal distribution.
+        1.48
+        * np.median([abs(estimate_scan_duration_s(ends_s, *it) - scan_s) for it in intervals_s])
+        for intervals_s in (controls_s, requests_s)
     )
+    pair_count, result = math.inf, "not found"
+    if error_s < scan_s / 4:
+        pair_count = 2 * (Z_SCORE * error_s / shift_s) ** 2
+        result = f"{pair_count:,.0f} pairs"
+    elif control_error_s >= scan_s / 4:
+        result = "inconclusive"
     least_count = 2 * (Z_SCORE * np.diff(scans_s).std() / shift_s) ** 2
     print(
-        f"scan of {1000 * scan_s:.0f} ms, error {1000 * deviation_s:.0f} ms in {len(errors_s)} "
-        f"requests; {pair_count:,.0f} pairs, or {least_count:,.0f} with exact ends",
+        f"scan of {1000 * scan_s:.0f} ms, error {1000 * error_s:.0f} ms in {len(requests_s)} "
+        f"requests and {1000 * control_error_s:.0f} ms between sleeps: {result}; "
+        f"{least_count:,.0f} pairs with exact ends",
         flush=True,
     )
     return pair_count
