@@ -32,7 +32,8 @@ def test_receiver_closes_only_after_the_keepalives_have_stopped(monkeypatch):
             sender.is_closed = len(keepalives) == 20
 
         sender.repeat_keepalive(send_keepalive)
-        await receiver.close_if_silent(receiver.closed)
+        receiver.close_if_silent()
+        await receiver.closed.wait()
 
     uvloop.run(run_scenario())
     assert len(keepalives) == 20

@@ -682,7 +682,54 @@ async def test_site_dials_again_if_the_coordinator_is_silent(deployment):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.05)
         patch.setattr(framing.FrameReceiver, "repeat_keepalive", lambda *_: None)
+        close_if_silent = Connection.close_if_silent
+        # The coordinator must not close first.
+        patch.setattr(
+            Connection, "close_if_silent", lambda end: end._is_dialer and close_if_silent(end)
+        )
         await deployment.start_coordinator()
         _, listener = await deployment.start_node("site-01-r1")
         for is_connected in (True, False, True):
             await listener.expect_events((COORDINATOR, is_connected))
+
+
+@pytest.mark.usefixtures("site_port_modes")
+@run_in_loop
+async def test_coordinator_disconnects_a_site_that_is_lost_behind_a_proxy(deployment, monkeypatch):
+    monkeypatch.setattr(framing, "KEEPALIVE_INTERVAL_S", 0.2)
+    is_forwarding, writers = True, []
+    site_inputs = asyncio.Queue()
+
+    async def copy_stream(reader, writer, record_input):
+        while data := await reader.read(65536):
+            record_input(data)
+            if is_forwarding:
+                writer.write(data)
+
+    async def serve_tunnel(reader, writer):
+        """Never close the coordinator's side, whose TCP keepalives this kernel answers."""
+        await reader.readuntil(b"\r\n\r\n")
+        upstream = await asyncio.open_connection(*parse_address(deployment.site_address))
+        writers.extend((writer, upstream[1]))
+        writer.write(b"HTTP/1.1 200 Connection established\r\n\r\n")
+        await asyncio.gather(
+            copy_stream(reader, upstream[1], site_inputs.put_nowait),
+            copy_stream(upstream[0], writer, len),
+            return_exceptions=True,
+        )
+
+    coordinator, listener = await deployment.start_coordinator()
+    server = await asyncio.start_server(serve_tunnel, "127.0.0.1", 0)
+    proxy = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    site, _ = await deployment.start_node(SITE.replica, proxy=proxy)
+    await listener.expect_events((SITE, True))
+    server.close()
+    for _ in range(site_inputs.qsize() + 2 * framing.MAX_SILENT_CHECKS):
+        await site_inputs.get()
+    assert listener.events.empty()  # An idle site stays connected.
+    is_forwarding = False
+    site.close()
+    await listener.expect_events((SITE, False))
+    assert not coordinator.get_connected_peers()
+    for writer in writers:
+        writer.close()

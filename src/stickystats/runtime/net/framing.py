@@ -27,19 +27,19 @@ class FrameReceiver(asyncio.Protocol):
     def close(self, reason: str) -> None:
         raise NotImplementedError
 
-    async def close_if_silent(self, closed: asyncio.Event) -> None:
-        """Return once `closed` is set. The other end must send every `KEEPALIVE_INTERVAL_S`.
+    def close_if_silent(self) -> None:
+        """Check for input until closed. The other end must send every `KEEPALIVE_INTERVAL_S`.
 
         Counting checks instead of seconds keeps a pause of this process from closing anything.
         """
-        while not closed.is_set():
-            try:
-                async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
-                    await closed.wait()
-            except TimeoutError:
-                self._silent_check_count += 1
-                if self._silent_check_count >= MAX_SILENT_CHECKS:
-                    self.close("the other end has stopped sending keepalives")
+        if not self.is_closed:
+            asyncio.get_running_loop().call_later(KEEPALIVE_INTERVAL_S, self._check_silence)
+
+    def _check_silence(self) -> None:
+        self._silent_check_count += 1
+        if self._silent_check_count >= MAX_SILENT_CHECKS and not self.is_closed:
+            self.close("the other end has stopped sending keepalives")
+        self.close_if_silent()
 
     def repeat_keepalive(self, send_keepalive: Callable[[], object]) -> None:
         if not self.is_closed:

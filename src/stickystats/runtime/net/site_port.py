@@ -101,7 +101,8 @@ class SitePort:
                 for authority in self._authorities:
                     process.channel.send_event(Kind.TRUST, payload=authority)
                 process.channel.send_event(Kind.LISTEN)
-                await process.channel.close_if_silent(process.channel.closed)
+                process.channel.close_if_silent()
+                await process.channel.closed.wait()
                 logger.warning("a relay process exited or hung; starting another")
             except OSError as error:
                 logger.error("a relay process failed to start", extra={"reason": error})

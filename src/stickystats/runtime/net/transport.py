@@ -419,8 +419,7 @@ class Transport:
                 if channel == "peer" and not is_loopback(parse_address(address)[0]):
                     _schedule_warm_up(connection)
                 connected_at = loop.time()
-                # A proxy's kernel answers TCP keepalives although the tunnel's far side is lost.
-                await (connection.close_if_silent(closed) if channel == "peer" else closed.wait())
+                await closed.wait()
                 last_reasons.clear()
                 if loop.time() - connected_at > MAX_HANDSHAKE_RETRY_S:
                     retry_s = MIN_RETRY_S
@@ -545,9 +544,11 @@ class Transport:
             logger.info("connected", extra=extra)
             self._send_revocations(peer, self.trust.revocations.lists)
             self._send_moves(peer)
-            if connection.channel == "peer" and self._site_port:
-                # The receiver discards padding, of any size.
+            if connection.channel == "peer":
+                # A proxy's kernel answers TCP keepalives although the tunnel's far side is lost,
+                # so both ends send their own. The receiver discards padding, of any size.
                 connection.repeat_keepalive(partial(connection.send, congestion.WARM_UP_PREFIX))
+                connection.close_if_silent()
             notify(True)
 
         def remove_link() -> None:
