@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "`stickystats cluster status` lists a problem of {{ $labels.group }}."
 
+      - alert: StickystatsSiteExcluded
+        expr: max by (dataset) (stickystats_roster_excluded_sites) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A site could serve {{ $labels.dataset }}, but is in no roster; see `stickystats cluster status`."
+
       - alert: StickystatsSiteNotServing
         expr: group by (dataset, site, state) (stickystats_site_state{state!="serving"})
         for: 2m

@@ -1,4 +1,4 @@
-"""A site's drop and return under standing approvals, with the client and the commands."""
+"""A site's drop and return, with the client and the commands."""
 
 from functools import partial
 
@@ -69,3 +69,43 @@ def test_drop_and_return_need_no_steward_and_charge_nothing_twice(create_network
         approve_all(network.directory / site)
     wait_until(lambda: count_per_site().missing_sites == [])
     assert count_per_site() == release
+
+
+def test_status_and_metrics_show_each_step_of_a_manual_drop_and_return(create_network):
+    network = create_network(site_count=2, replica_count=1, coordinator_count=1)
+    network.publish_all()
+    dataset = network.dataset
+    coordinator, member, dropped = (
+        network.directory / name for name in ("coordinator", "site-01", "site-02")
+    )
+
+    def wait_for_report(directory, expected_text, metric, expected_value):
+        def has_report():
+            lines = run_command("cluster", "metrics", directory).stdout.splitlines()
+            values = [float(line.split()[-1]) for line in lines if f"_{metric}{{" in line]
+            return values == [expected_value]
+
+        wait_until(has_report)
+        output = run_command("cluster", "status", directory).stdout
+        lines = output.partition("Groups with a leader")[2].splitlines()[1:]
+        assert [expected_text in line for line in lines] == [True] * expected_value, output
+
+    run_command("network", "roster", coordinator, "--dataset", dataset, "--drop", "site-02")
+    wait_for_report(member, f"a roster of {dataset} awaits", "pending_offers", 1)
+    wait_for_report(coordinator, "a snapshot of: site-01", "roster_awaited_sites", 1)
+    approve_all(member)
+    wait_for_report(member, "", "pending_offers", 0)
+    wait_for_report(dropped, f"no roster of {dataset} lists this site", "is_excluded", 1)
+    wait_for_report(coordinator, "--add`): site-02", "roster_excluded_sites", 1)
+
+    run_command("site", "policy", dropped, "--dataset", dataset, "--pause")
+    wait_for_report(dropped, "", "is_excluded", 0)
+    wait_for_report(coordinator, "", "roster_excluded_sites", 0)
+    run_command("site", "policy", dropped, "--dataset", dataset, "--resume")
+
+    run_command("network", "roster", coordinator, "--dataset", dataset, "--add", "site-02")
+    wait_for_report(dropped, f"a roster of {dataset} awaits", "pending_offers", 1)
+    for directory in (member, dropped):
+        approve_all(directory)
+    wait_for_report(dropped, "", "pending_offers", 0)
+    wait_for_report(coordinator, "", "roster_awaited_sites", 0)

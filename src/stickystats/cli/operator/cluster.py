@@ -22,6 +22,10 @@ if TYPE_CHECKING:
     from stickystats.cluster.monitoring.status import NodeStatus
 
 _WAITING_FOR_PEERS = "waiting for a leader; start the other replicas of its group"
+_ROSTER_HEADINGS = {
+    "awaited_sites": "The proposed roster of {} waits for an approval or a snapshot of",
+    "excluded_sites": "Able to serve {}, but in no roster (see `network roster --add`)",
+}
 
 app = typer.Typer(help="Create, start, stop and inspect a cluster.", no_args_is_help=True)
 app.add_typer(ledgers.cluster_app)
@@ -167,6 +171,10 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
             for state in sorted(set(states.values()) - {"serving"}):
                 sites = ", ".join(site for site in states if states[site] == state)
                 print(escape_controls(f"Not serving {dataset} ({state}): {sites}"))
+        for field, heading in _ROSTER_HEADINGS.items():
+            for dataset, names in status.details.get(field, {}).items():
+                if names:
+                    print(escape_controls(f"{heading.format(dataset)}: {', '.join(names)}"))
 
 
 def _print_problems(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:

@@ -45,3 +45,24 @@ def get_roster_states(coordinator: Coordinator, now_ms: float) -> dict[str, dict
         }
         for name, dataset in machine.state.datasets.items()
     }
+
+
+def list_awaited_sites(coordinator: Coordinator, dataset_name: str) -> list[str]:
+    """Return the sites that have yet to approve the proposed roster, or to publish."""
+    registry = coordinator.machine.registry
+    roster_id = registry.get_dataset(dataset_name).proposed_roster_id
+    return [] if roster_id is None else registry.get_unready_sites(dataset_name, roster_id)
+
+
+def list_excluded_sites(coordinator: Coordinator, dataset_name: str, now_ms: float) -> list[str]:
+    """Return the sites that could serve the dataset, but are in no active or proposed roster."""
+    machine = coordinator.machine
+    dataset = machine.registry.get_dataset(dataset_name)
+    sites = set(machine.state.sites)
+    for roster_id in filter(None, (dataset.roster_id, dataset.proposed_roster_id)):
+        sites.difference_update(machine.archive.get_roster(roster_id).site_names)
+    return [
+        site
+        for site in sorted(sites)
+        if get_site_state(coordinator, site, dataset_name, now_ms) == "serving"
+    ]

@@ -9,7 +9,11 @@ from math import inf
 from stickystats.coordinator.api.backend import COLD_START_MESSAGE
 from stickystats.coordinator.api.messages import ResponseSample
 from stickystats.coordinator.commit.coordinator import Coordinator
-from stickystats.coordinator.commit.site_states import get_roster_states
+from stickystats.coordinator.commit.site_states import (
+    get_roster_states,
+    list_awaited_sites,
+    list_excluded_sites,
+)
 from stickystats.coordinator.server.assembly import Assembler
 from stickystats.coordinator.state.admission.group_versions import get_group_version
 from stickystats.coordinator.state.archive import Saved
@@ -42,10 +46,17 @@ class CoordinatorHealth:
         self._host.application.get_link(site).version_mismatch_ms = get_monotonic_ms()
 
     def get_details(self) -> dict[str, object]:
-        """Return, at the leader, each site's state by dataset."""
+        """Return, at the leader, each site's state and the sites outside a roster, by dataset."""
         if (coordinator := self._host.application).driver is None:
             return {}
-        return {"site_states": get_roster_states(coordinator, get_monotonic_ms())}
+        names, now_ms = coordinator.machine.state.datasets, get_monotonic_ms()
+        return {
+            "site_states": get_roster_states(coordinator, now_ms),
+            "awaited_sites": {name: list_awaited_sites(coordinator, name) for name in names},
+            "excluded_sites": {
+                name: list_excluded_sites(coordinator, name, now_ms) for name in names
+            },
+        }
 
     def list_problems(self) -> Iterator[str]:
         coordinator = self._host.application
@@ -131,6 +142,10 @@ class CoordinatorHealth:
                     "is_drifted", name in coordinator.get_link(site).drifted_datasets, labels
                 )
         for name, dataset in state.datasets.items():
+            awaited_sites = list_awaited_sites(coordinator, name)
+            excluded_sites = list_excluded_sites(coordinator, name, get_monotonic_ms())
+            yield Sample("roster_awaited_sites", len(awaited_sites), {"dataset": name})
+            yield Sample("roster_excluded_sites", len(excluded_sites), {"dataset": name})
             for site, account in dataset.accounts.items():
                 total = dataset.totals[site]
                 amounts = {"total": total, "charged": account.charged, "reserved": account.reserved}

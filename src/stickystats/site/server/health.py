@@ -12,6 +12,7 @@ from stickystats.site.commit.sources.drift import DriftConfirmation
 from stickystats.site.commit.sources.store_copies import StoreCopies, StoreKey
 from stickystats.site.server.replica import SiteReplica
 from stickystats.site.server.steward.history_server import ROLLBACK_MESSAGE
+from stickystats.site.server.steward.offer_status import list_offer_problems, list_offer_samples
 from stickystats.site.server.steward.restore_problems import list_restore_problems
 from stickystats.site.server.storage.store_sync import MIGRATION_RUNNING
 from stickystats.site.server.workers import DrawWorkers
@@ -59,6 +60,8 @@ class SiteHealth:
         yield from list_restore_problems(state)
         if self._get_disconnected_duration_s() > GRACE_PERIOD_S:
             yield "no connection to any coordinator replica; the log names the cause"
+        if (offers := self._replica.offers) is not None:
+            yield from list_offer_problems(self._replica.machine, offers)
         for name, dataset in state.datasets.items():
             if dataset.drifted_hosts:
                 yield f"the source files of {name} changed; restore them or publish a new snapshot"
@@ -120,6 +123,8 @@ class SiteHealth:
         yield Sample("is_rolled_back", state.missing_position is not None)
         yield Sample("computed_draws_total", self._workers.draw_count)
         yield Sample("ledger_sequence", state.sequence)
+        if (offers := self._replica.offers) is not None:
+            yield from list_offer_samples(self._replica.machine, offers)
         copy_states = self._copies.get_states().values()
         yield Sample("missing_stores", sum(item != "intact" for item in copy_states))
         for name, dataset in state.datasets.items():

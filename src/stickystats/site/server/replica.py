@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from stickystats.protocol.messages import encode
+from stickystats.protocol.messages import DatasetOffer
 from stickystats.runtime.host import Host
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.site.commit.jobs import DrawJob, DrawValues
@@ -29,6 +30,12 @@ class SiteReplica:
     @property
     def is_leader(self) -> bool:
         return self._host.application.reporter is not None
+
+    @property
+    def offers(self) -> dict[str, DatasetOffer] | None:
+        """The coordinator's latest, by dataset. `None` at a follower, or before any arrive."""
+        reporter = self._host.application.reporter
+        return None if reporter is None else reporter.offers
 
     @property
     def is_suspended(self) -> bool:
