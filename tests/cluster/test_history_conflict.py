@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
+import typer
 
 from stickystats.cli.operator.cluster import show_status
 from stickystats.cluster import restart
@@ -25,8 +26,9 @@ def create_statuses(group, conflict):
 @pytest.mark.parametrize("conflict", [None, CONFLICT])
 def test_status_prints_a_conflict_instead_of_the_override(conflict, monkeypatch, capsys, tmp_path):
     statuses = create_statuses("site-01", conflict)
-    monkeypatch.setattr(monitoring, "get_cluster_status", lambda _: statuses)
-    show_status(tmp_path)
+    monkeypatch.setattr(monitoring, "get_cluster_status", lambda _, requires_admin: statuses)
+    with pytest.raises(typer.Exit):
+        show_status(tmp_path)
     output = capsys.readouterr().out
     assert (f"r2: {CONFLICT}" in output) == bool(conflict)
     assert ("override-quorum" in output) == (not conflict)

@@ -86,7 +86,7 @@ def test_first_start_of_one_replica_reports_no_disk_problem(tmp_path):
     try:
         outputs = [
             run_command("cluster", "up", tmp_path, "--node", "site-01-r1").stdout,
-            run_command("cluster", "status", tmp_path).stdout,
+            run_command("cluster", "status", tmp_path, check=False).stdout,
         ]
     finally:
         stop_cluster(tmp_path)
@@ -94,6 +94,25 @@ def test_first_start_of_one_replica_reports_no_disk_problem(tmp_path):
     for output in outputs:
         assert "site-01-r1: waiting for a leader; start the other replicas" in output
         assert "disk" not in output
+
+
+def test_status_fails_while_any_group_has_no_leader(directory):
+    assert run_command("cluster", "status", directory, check=False).returncode == 1
+    run_command("cluster", "up", directory / "coordinator")
+    run_command("cluster", "status", directory / "coordinator")
+    result = run_command("cluster", "status", directory, check=False)
+    assert result.returncode == 1 and "No leader: site-01" in result.stdout
+
+
+@pytest.mark.parametrize("removed_patterns", [["admin.key"], ["admin.*", "group.toml"]])
+def test_up_status_and_down_need_no_admin_credentials(directory, removed_patterns):
+    for pattern in ("authority.key", *removed_patterns):
+        for path in directory.glob(f"*/{pattern}"):
+            path.unlink()
+    run_command("cluster", "up", directory / "site-01", "--node", "site-01-r1")
+    run_command("cluster", "up", directory)
+    assert "Replicas up: 2 of 2" in run_command("cluster", "status", directory).stdout
+    assert "Replicas stopped: 2" in run_command("cluster", "down", directory).stdout
 
 
 def test_up_reports_a_port_in_use(directory):

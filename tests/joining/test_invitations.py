@@ -160,12 +160,18 @@ def test_removed_site_is_disconnected_until_it_is_invited_again(operator, tmp_pa
     log_path = list_nodes(directory)[0].log_path
     wait_until(lambda: log_path.read_text().count("is not certified by the authority") >= 3)
     assert get_site(operator, "removed").state == "removed"
-    wait_until(lambda: "no connection" in run_command("cluster", "status", directory).stdout)
+    wait_until(
+        lambda: "no connection" in run_command("cluster", "status", directory, check=False).stdout
+    )
     check_join_error("revoked or replaced", directory, invitation)
 
     init_site(directory, operator.invite_site("removed", tmp_path / "2.json"))
     wait_until(lambda: get_site(operator, "removed").state == "connected")
-    wait_until(lambda: "no connection" not in run_command("cluster", "status", directory).stdout)
+    wait_until(
+        lambda: (
+            "no connection" not in run_command("cluster", "status", directory, check=False).stdout
+        )
+    )
 
 
 @pytest.mark.parametrize(

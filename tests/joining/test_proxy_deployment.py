@@ -79,8 +79,10 @@ def test_site_connects_through_the_proxy_and_reports_a_refused_login(deployment,
     config_path = site / "north-r1" / "node.toml"
     config_path.write_text(config_path.read_text().replace(":secret@", ":expired@"))
     run_command("cluster", "up", site)
-    wait_until(lambda: "no connection" in run_command("cluster", "status", site).stdout)
-    assert "refused the login" in run_command("cluster", "status", site).stdout
+    wait_until(
+        lambda: "no connection" in run_command("cluster", "status", site, check=False).stdout
+    )
+    assert "refused the login" in run_command("cluster", "status", site, check=False).stdout
     run_command("cluster", "down", site)
     assert len(proxy.refused_targets) <= 2
 

@@ -97,7 +97,7 @@ def test_restart_refuses_a_broken_key_and_status_shows_a_near_expiry(network):
     credentials = issue_certificate(authority, "site-01", "site-01-r1", lifetime=lifetime)
     write_credentials(credentials, config.certificate_file, config.key_file)
     run_command(*arguments)
-    status = run_command("cluster", "status", site_directory).stdout
+    status = run_command("cluster", "status", site_directory, check=False).stdout
     assert "site-01-r1: the replica certificate is valid until" in status
     assert "site-01-r2: the" not in status
 
@@ -226,7 +226,9 @@ def test_unreadable_list_of_a_site_disconnects_it_until_the_file_is_readable(net
         path.rename(path.with_suffix(".saved"))
         path.symlink_to(path.name)  # ELOOP, unlike EACCES, also applies to root.
     run_command("cluster", "up", directory)
-    assert "site-01.crl is damaged" in run_command("cluster", "status", directory).stdout
+    assert (
+        "site-01.crl is damaged" in run_command("cluster", "status", directory, check=False).stdout
+    )
     assert network.request_release([statistic]).body == document
     wait_until(lambda: has_logged(network, "coordinator-r1", "refused a connection"))
     for path in paths:

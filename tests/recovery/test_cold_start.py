@@ -67,7 +67,7 @@ def test_site_asks_if_the_coordinator_lost_the_same_charges(network, tmp_path, c
 
 def wait_for_problem(network, group, text):
     command = ("cluster", "status", network.directory / group)
-    wait_until(lambda: text in run_command(*command).stdout)
+    wait_until(lambda: text in run_command(*command, check=False).stdout)
 
 
 @pytest.mark.parametrize("is_report_last", [False, True])
@@ -99,7 +99,7 @@ def test_reboot_needs_no_report_of_a_site_that_is_in_no_roster(network):
     processes.remove_witnesses(network.directory)
     processes.start_cluster(coordinator)
     status_command = ("cluster", "status", coordinator)
-    wait_until(lambda: "waiting for site-01\n" in run_command(*status_command).stdout)
+    wait_until(lambda: "waiting for site-01\n" in run_command(*status_command, check=False).stdout)
     processes.start_cluster(network.directory / "site-01")
     wait_until(lambda: network.call_api("POST", "/v1/analysts", {"name": "eve"}).status == 200)
     assert request_count(network).status == 200
@@ -121,7 +121,7 @@ def test_site_asks_if_both_sides_lost_the_commit_of_a_pending_release(network):
     network.start_all()
     wait_until(lambda: network.get_release(release_id).status != 202)
     site = network.directory / "site-01"
-    wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)
+    wait_until(lambda: "site account" in run_command("cluster", "status", site, check=False).stdout)
     with pytest.raises(RpcError, match="run `site account` first"):
         ages.publish_rows(network, "site-01", "s2", 11)
     spent = f"{budget['unit']}={budget['charged']}"
@@ -156,7 +156,7 @@ def test_rebooted_coordinator_allows_only_reads_until_its_sites_report(network):
     assert network.request_release([statistic]).body == document
     new_release = {"dataset": "people", "statistics": [ages.create_new_count()]}
     status_command = ("cluster", "status", coordinator)
-    wait_until(lambda: "waiting for site-02" in run_command(*status_command).stdout)
+    wait_until(lambda: "waiting for site-02" in run_command(*status_command, check=False).stdout)
     for path, body, expected in [
         ("/v1/releases?wait=0", new_release, b"no current snapshot is known"),
         ("/v1/analysts", {"name": "eve"}, b"confirm-sites"),
@@ -207,7 +207,9 @@ def test_restore_keeps_a_change_that_was_never_confirmed(network, tmp_path, is_s
     for group in ("coordinator", "site-01"):
         processes.start_cluster(network.directory / group)
     if not is_steward_remote:
-        wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+        wait_until(
+            lambda: "rolled back" in run_command("cluster", "status", site, check=False).stdout
+        )
     assert "is_paused from False to True" in run_command("site", "restore", site, "--yes").stdout
     assert request_count(network).json()["code"] == "site_policy"
     assert not list(site.glob("*.unconfirmed-v1"))
@@ -220,7 +222,7 @@ def test_rolled_back_ledger_never_replaces_a_backup(network, tmp_path):
     create_backup(site, path, PASSPHRASE)
     roll_back_disks()
     processes.start_cluster(site)
-    wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+    wait_until(lambda: "rolled back" in run_command("cluster", "status", site, check=False).stdout)
     with pytest.raises(processes.ClusterError, match="may not replace an earlier backup"):
         create_backup(site, path, PASSPHRASE)
     create_backup(site, tmp_path / "other", PASSPHRASE)
@@ -235,7 +237,10 @@ def test_confirmed_old_disks_never_replace_a_newer_backup(network, tmp_path):
     roll_back_disks()
     processes.start_cluster(coordinator)
     wait_until(
-        lambda: "waiting for site-01" in run_command("cluster", "status", coordinator).stdout
+        lambda: (
+            "waiting for site-01"
+            in run_command("cluster", "status", coordinator, check=False).stdout
+        )
     )
     run_command("network", "confirm-sites", coordinator)
     with pytest.raises(processes.ClusterError, match="it lacks the release"):
@@ -308,7 +313,7 @@ def test_second_rollback_keeps_a_change_to_the_stopped_site(network, tmp_path, i
     assert request_count(network).status == 200
     roll_back_disks()
     processes.start_cluster(site)
-    wait_until(lambda: "rolled back" in run_command("cluster", "status", site).stdout)
+    wait_until(lambda: "rolled back" in run_command("cluster", "status", site, check=False).stdout)
     policy_command = ("site", "policy", site, "--dataset", "people")
     run_command(*policy_command, "--pause")
     [path] = site.glob("*.unconfirmed-v1")
@@ -494,7 +499,7 @@ def test_emptied_site_asks_if_the_coordinator_never_knew_it(create_network, tmp_
     restore_group(tmp_path / "backup", coordinator, network.client_config_path)
     network.nodes = {node.name: node for node in list_nodes(network.directory)}
     network.start_all()
-    wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)
+    wait_until(lambda: "site account" in run_command("cluster", "status", site, check=False).stdout)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the operator needs these routes")

@@ -73,7 +73,10 @@ def list_stopped_names(network):
 
 def resync_replica(network, name):
     directory = network.directory / "coordinator"
-    assert "its committed history differs" in run_command("cluster", "status", directory).stdout
+    assert (
+        "its committed history differs"
+        in run_command("cluster", "status", directory, check=False).stdout
+    )
     assert not (network.get_data_directory(name) / "damaged").exists()
     output = run_command("cluster", "resync", directory, "--node", name, "--yes").stdout
     assert "have different histories" in output

@@ -64,7 +64,9 @@ def test_restored_copy_revokes_a_connected_site_only_after_take_over(network, tm
     network.stop_node("coordinator-r1")
     run_command("cluster", "up", copy, "--host", "127.0.0.1")
     network.start_all()
-    wait_until(lambda: "Replicas up: 0 of 3" in run_command("cluster", "status", copy).stdout)
+    wait_until(
+        lambda: "Replicas up: 0 of 3" in run_command("cluster", "status", copy, check=False).stdout
+    )
     assert ages.request_new_counts(network) == EXPECTED_COUNTS
     assert "is revoked" not in "".join(network.read_log("site-01-r1"))
 

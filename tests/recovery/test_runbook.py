@@ -102,7 +102,7 @@ def check_override(runbook, network):
     network.start_node("site-02-r2")
     wait_until(lambda: "leader" not in network.get_states("site-02").values())
     release_id = network.request_release([ages.create_new_count()], wait_s=0).json()["id"]
-    assert "override-quorum" in runbook.run("Check health")
+    assert "override-quorum" in runbook.run("Check health", check=False)
     assert "LOST" in runbook.run("Override the quorum", REBOOTED_REPLICA="site-02-r2")
     assert ages.get_counts(network.get_release(release_id))["site-02"] == ("s1", 20)
     network.start_all()

@@ -94,7 +94,7 @@ def test_replacing_the_rows_of_earlier_snapshots_keeps_the_current_one(network):
     assert (record["release"], record["analyst"]) == (document["id"], "admin")
 
     def are_snapshots_named():
-        status = run_command("cluster", "status", network.directory / SITE).stdout
+        status = run_command("cluster", "status", network.directory / SITE, check=False).stdout
         return all(f"no intact store of people s{index}" in status for index in (1, 2, 3))
 
     wait_until(are_snapshots_named)
@@ -227,7 +227,7 @@ def test_release_that_two_sites_and_the_coordinator_lost_is_charged_and_reported
         network.restore_disk(name, disk)
     network.start_node("coordinator-r1", "site-01-r1")
     status_command = ("cluster", "status", network.directory / SITE)
-    wait_until(lambda: "site account" in run_command(*status_command).stdout)
+    wait_until(lambda: "site account" in run_command(*status_command, check=False).stdout)
     run_site_command(network, "account", "--spent", "epsilon=0")
     network.start_all()
     wait_until(lambda: network.get_release(release_id).status != 503)

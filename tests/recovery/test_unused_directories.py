@@ -43,7 +43,7 @@ def test_empty_site_asks_only_for_a_restore_after_its_first_join(create_network,
         processes.start_cluster(site := network.directory / name)
         run_command("network", "roster", coordinator, "--dataset", "people", "--add", name)
         approve_all(site, budget)
-        status = run_command("cluster", "status", site).stdout
+        status = run_command("cluster", "status", site, check=False).stdout
         assert ("site account" in status) == (name != "later")
 
 
@@ -68,4 +68,6 @@ def test_unused_copy_of_an_initial_site_asks_after_a_restore(tmp_path):
         network.nodes = {node.name: node for node in list_nodes(directory)}
         processes.start_cluster(coordinator)
         processes.start_cluster(site)
-        wait_until(lambda: "site account" in run_command("cluster", "status", site).stdout)
+        wait_until(
+            lambda: "site account" in run_command("cluster", "status", site, check=False).stdout
+        )

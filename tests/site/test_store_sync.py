@@ -168,7 +168,7 @@ def test_status_up_and_restart_report_a_replica_that_cannot_get_its_store(networ
     obstacle.touch()
     message = "no verified store of people s1 yet"
     assert "replace no other disk" in run_command("cluster", "up", directory, "--node", name).stdout
-    wait_until(lambda: message in run_command("cluster", "status", directory).stdout)
+    wait_until(lambda: message in run_command("cluster", "status", directory, check=False).stdout)
     assert network.get_states("site-01")[name] == "recovering"
     for arguments in (
         ("up", directory, "--timeout", "0.5"),

@@ -19,6 +19,7 @@ from stickystats.cluster.monitoring.status import (
     StatusClient,
     describe_recovery,
     is_paused,
+    list_fallback_credentials,
     list_members,
     list_nodes,
 )
@@ -80,7 +81,7 @@ def wait_for_recovery(
 
     async def poll_statuses() -> tuple[list[NodeStatus], set[str]]:
         deadline_s = time.monotonic() + RECOVERY_WAIT_S
-        async with StatusClient() as client:
+        async with StatusClient(list_fallback_credentials(members)) as client:
             while True:
                 statuses = await client.get_statuses(members)
                 led_groups = {item.group for item in statuses if item.state == "leader"}
@@ -153,7 +154,7 @@ async def _start_nodes(
     started: dict[str, subprocess.Popen[bytes]] = {}
     config_paths = {node.name: node.config_path for node in selected}
     _reap_children()
-    async with StatusClient() as client:
+    async with StatusClient(list_fallback_credentials(all_nodes or selected)) as client:
         while True:
             # Repeated on every poll: a replica that was just killed may still have held its lock.
             for node in selected:

@@ -116,18 +116,20 @@ def show_status(
     directory: ClusterDirectory,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the state of every replica."""
+    """Show the state of every replica. Without --json, exit with 1 if a group has no leader."""
     from stickystats.cli.common.output import print_json
     from stickystats.cluster.monitoring.status import get_cluster_status
 
-    statuses = get_cluster_status(directory)
+    statuses = get_cluster_status(directory, requires_admin=False)
     if as_json:
-        print_json({"nodes": statuses})
-    else:
-        _print_status_table(statuses)
+        return print_json({"nodes": statuses})
+    led_groups = {status.group for status in statuses if status.state == "leader"}
+    _print_status_table(statuses, led_groups)
+    if any(status.group not in led_groups for status in statuses):
+        raise typer.Exit(1)
 
 
-def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
+def _print_status_table(statuses: Sequence["NodeStatus"], led_groups: set[str]) -> None:
     from stickystats.cli.common.output import print_table
 
     rows = [
@@ -159,7 +161,6 @@ def _print_status_table(statuses: Sequence["NodeStatus"]) -> None:
     )
     print_table(header, rows, text_count=4)
     groups = dict.fromkeys(status.group for status in statuses)
-    led_groups = {status.group for status in statuses if status.state == "leader"}
     up_count = sum(status.state != "down" for status in statuses)
     print(f"\nReplicas up: {up_count} of {len(statuses)}.", end=" ")
     print(f"Groups with a leader: {len(led_groups)} of {len(groups)}.")

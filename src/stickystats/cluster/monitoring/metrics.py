@@ -13,9 +13,14 @@ import msgspec
 from prometheus_client import CollectorRegistry, Metric, generate_latest, make_wsgi_app
 from prometheus_client.registry import Collector
 
-from stickystats.cluster.monitoring.status import Node, StatusClient, get_member_pid, list_members
+from stickystats.cluster.monitoring.status import (
+    Node,
+    StatusClient,
+    list_members,
+    list_replica_credentials,
+)
 from stickystats.cluster.monitoring.wsgi_server import ServerCredentials, start_server
-from stickystats.runtime.config import GroupConfig, is_loopback, parse_address
+from stickystats.runtime.config import is_loopback, parse_address
 from stickystats.runtime.net.rpc import RpcError
 from stickystats.runtime.operations import Sample
 
@@ -123,19 +128,6 @@ def _create_registry(directory: Path) -> CollectorRegistry:
     return registry
 
 
-def _list_replica_credentials(nodes: Sequence[Node]) -> list[GroupConfig]:
-    """Return, per group, a local replica's certificate, so that `admin.key` is not needed.
-
-    A running replica's is preferred: an unused copy of a directory may have a revoked one.
-    """
-    local_nodes = [node for node in nodes if os.path.exists(node.config_path)]
-    local_nodes.sort(key=lambda node: get_member_pid(node) is not None)
-    return [
-        GroupConfig(**{name: getattr(config, name) for name in GroupConfig.__struct_fields__})
-        for config in {node.config.group: node.config for node in local_nodes}.values()
-    ]
-
-
 async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
     async def fetch_replica_samples(node: Node) -> list[Sample]:
         try:
@@ -146,6 +138,6 @@ async def _fetch_samples(nodes: Sequence[Node]) -> list[list[Sample]]:
         # Unlike `is_present`, this does not fail the scrape if one replica's disk has failed.
         return [Sample("up", 1), *(samples if os.path.exists(node.config_path) else ())]
 
-    async with StatusClient(_list_replica_credentials(nodes)) as client:
+    async with StatusClient(list_replica_credentials(nodes)) as client:
         client.prepare_clients(nodes)
         return await asyncio.gather(*map(fetch_replica_samples, nodes))

@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import filterfalse, groupby
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
 
@@ -225,10 +225,44 @@ def is_paused(pid: int) -> bool:
         return False
 
 
-def get_cluster_status(directory: Path) -> list[NodeStatus]:
+def list_replica_credentials(nodes: Sequence[Node]) -> list[GroupConfig]:
+    """Return, per group, a local replica's certificate, so that `admin.key` is not needed.
+
+    A running replica's is preferred: an unused copy of a directory may have a revoked one.
+    """
+    local_nodes = [node for node in nodes if os.path.exists(node.config_path)]
+    local_nodes.sort(key=lambda node: get_member_pid(node) is not None)
+    return [
+        GroupConfig(**{name: getattr(config, name) for name in GroupConfig.__struct_fields__})
+        for config in {node.config.group: node.config for node in local_nodes}.values()
+    ]
+
+
+def list_fallback_credentials(nodes: Sequence[Node]) -> list[GroupConfig]:
+    """As `list_replica_credentials`, for the groups whose `admin` credentials are not here."""
+
+    def has_admin_credentials(directory: Path) -> bool:
+        if not is_present(directory / GROUP_CONFIG_NAME):
+            return False
+        config = load_group_config(directory)
+        return all(os.access(path, os.R_OK) for path in (config.certificate_file, config.key_file))
+
+    directories = {node.config_path.parents[1] for node in nodes}
+    directories = set(filterfalse(has_admin_credentials, directories))
+    return list_replica_credentials(
+        [node for node in nodes if node.config_path.parents[1] in directories]
+    )
+
+
+def get_cluster_status(directory: Path, requires_admin: bool = True) -> list[NodeStatus]:
+    """With `requires_admin`, a command that lacks `admin.key` fails before it changes anything."""
+
     async def query_nodes() -> list[NodeStatus]:
-        async with StatusClient() as client:
-            return await client.get_statuses(list_members(directory))
+        nodes = list_members(directory)
+        async with StatusClient(
+            () if requires_admin else list_fallback_credentials(nodes)
+        ) as client:
+            return await client.get_statuses(nodes)
 
     return uvloop.run(query_nodes())
 

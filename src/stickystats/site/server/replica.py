@@ -4,8 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from stickystats.protocol.messages import encode
-from stickystats.protocol.messages import DatasetOffer
+from stickystats.protocol.messages import DatasetOffer, encode
 from stickystats.runtime.host import Host
 from stickystats.runtime.net.rpc import NotLeader
 from stickystats.site.commit.jobs import DrawJob, DrawValues
