@@ -211,3 +211,31 @@ def test_unpinning_the_approved_roster_does_not_move_the_baseline(is_reset):
         assert not offer_roster(site, build_roster("ac", version + 1))
     site.submit(UpdatePolicy(DATASET, max_dropped_sites=1))
     assert not offer_roster(site, build_roster("a", version + 1))
+
+
+@pytest.mark.parametrize("additions", [["abcd"], ["abcd", "abce"], ["abcd", "abcde"]])
+def test_withdrawn_additions_do_not_count_as_dropped_sites(additions):
+    site = create_site(1)
+    for suffixes in additions:
+        site.submit(PinRoster(DATASET, build_roster(suffixes)))
+    assert offer_roster(site, build_roster("ab"))
+    assert not offer_roster(site, build_roster("a", 3), 2)
+    site.restart()
+    assert offer_roster(site, build_roster("abc", 3), 2)
+    assert offer_roster(site, build_roster("ac", 4), 3)
+
+
+def test_active_addition_counts_towards_the_dropped_sites():
+    site = create_site(1)
+    site.submit(PinRoster(DATASET, extended := build_roster("abcd")))
+    assert offer_roster(site, extended, 2)
+    assert offer_roster(site, build_roster("abc", 3))
+    assert not offer_roster(site, build_roster("ab", 4), 3)
+
+
+def test_approval_that_also_removes_a_site_ends_the_earlier_standing_approval():
+    site = create_site(1)
+    site.submit(PinRoster(DATASET, build_roster("abcd")))
+    site.submit(PinRoster(DATASET, build_roster("abde")))
+    assert not offer_roster(site, build_roster("ac"))
+    assert not offer_roster(site, build_roster("ab"))

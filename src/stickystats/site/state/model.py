@@ -106,6 +106,8 @@ class Dataset(msgspec.Struct, forbid_unknown_fields=True):
     awaited_snapshots: dict[int, str] = {}
     change_ids: dict[str, tuple[bytes, ...]] = {}  # By setting, latest last; see `settings`.
     skipped_hosts: tuple[str, ...] = ()  # Votes do not wait for their checks of `sources`.
+    # Manually approved rosters to which `policy.approved_roster_id` adds sites not active yet.
+    extended_roster_ids: tuple[bytes, ...] = ()
 
     def resolve_snapshot_schemas(self) -> None:
         """Give each restored snapshot the version with its schema's digest, if there is one."""

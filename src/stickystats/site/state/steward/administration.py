@@ -32,7 +32,11 @@ from stickystats.site.state.recovery.settings import (
 )
 from stickystats.site.state.rosters import ROSTER_PREFIX, read_roster
 from stickystats.site.state.steward.policy_update import describe_policy, update_policy
-from stickystats.site.state.steward.standing_approval import can_pin_roster, record_manual_approval
+from stickystats.site.state.steward.standing_approval import (
+    can_pin_roster,
+    prune_extended_rosters,
+    record_manual_approval,
+)
 
 PUBLICATION_ID_BYTES = 8
 OBSOLETE_PUBLICATION = (
@@ -183,6 +187,7 @@ class Administration:
         }
         if retained and retained != dataset.roster_versions:
             dataset.roster_versions = retained
+            prune_extended_rosters(dataset, self._get_roster)
             detail = f"rosters below version {entry.below_version}"
             self._audit.append_steward_event("unpin_rosters", entry.dataset, detail)
 

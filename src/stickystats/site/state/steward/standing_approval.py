@@ -1,7 +1,8 @@
 """Standing approval: the rosters that a site pins without its steward.
 
-Every check refers to `Policy.approved_roster_id`, which only a steward's command changes. So a
-sequence of offers can omit no more members than one offer can.
+Every check refers to a roster that the steward approved manually: `Policy.approved_roster_id`, or
+one that it only adds sites to, since the operator can withdraw an addition. So a sequence of offers
+can omit no more members than one offer can.
 """
 
 from collections.abc import Callable
@@ -23,12 +24,34 @@ def can_pin_roster(dataset: Dataset, roster: Roster, get_roster: Callable[[bytes
         return False
     if len(pinned) >= MAX_PINNED_ROSTERS or get_roster_id(roster) in pinned:
         return False
-    approved, members = get_roster(policy.approved_roster_id), set(roster.members)
+    latest = get_roster(policy.approved_roster_id)
+    return any(
+        _is_covered(roster, approved, policy.max_dropped_sites)
+        for approved in (latest, *map(get_roster, dataset.extended_roster_ids))
+        # A restore or --confirm-roster can replace `latest`, so this is checked at each use.
+        if set(approved.members) <= set(latest.members)
+    )
+
+
+def _is_covered(roster: Roster, approved: Roster, max_dropped_sites: int) -> bool:
+    members = set(roster.members)
     remaining = tuple(member for member in approved.members if member in members)
     return (
         roster == replace(approved, version=roster.version, members=remaining)
         and roster.version >= approved.version
-        and len(approved.members) - len(remaining) <= policy.max_dropped_sites
+        and len(approved.members) - len(remaining) <= max_dropped_sites
+    )
+
+
+def prune_extended_rosters(dataset: Dataset, get_roster: Callable[[bytes], Roster]) -> None:
+    """Call after unpinning. An addition is active once every pinned roster has an added site."""
+    dataset.extended_roster_ids = tuple(
+        extended_id
+        for extended_id in dataset.extended_roster_ids
+        if any(
+            set(get_roster(pinned_id).members) <= set(get_roster(extended_id).members)
+            for pinned_id in dataset.roster_versions
+        )
     )
 
 
@@ -49,5 +72,13 @@ def record_manual_approval(
     """Call after the approval's audit event. As a signed setting, it survives a restore."""
     dataset = state.datasets[roster.dataset]
     if replaces_approved_roster(dataset, roster, get_roster):
+        approved_ids = filter(
+            None, (dataset.policy.approved_roster_id, *dataset.extended_roster_ids)
+        )
+        dataset.extended_roster_ids = tuple(
+            approved_id
+            for approved_id in approved_ids
+            if set(get_roster(approved_id).members) < set(roster.members)
+        )
         dataset.policy = replace(dataset.policy, approved_roster_id=get_roster_id(roster))
         record_changes(state, dataset, [APPROVED_ROSTER_SETTING])
