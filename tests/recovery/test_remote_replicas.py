@@ -2,17 +2,20 @@
 
 import shutil
 import tomllib
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from stickystats.cluster.monitoring.metrics import format_metrics
-from stickystats.cluster.monitoring.status import list_nodes
+from stickystats.cluster.monitoring.status import get_cluster_status, list_nodes
 from stickystats.cluster.network import init_network
+from stickystats.cluster.processes import remove_witnesses, stop_cluster
+from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.cluster.provisioning.replacement import Addresses, replace_replica
 from stickystats.runtime.config import write_config
 from tests.cluster.test_unreadable_directories import deny_access
-from tests.support.network import run_command
+from tests.support.network import run_command, wait_until
 
 
 def copy_group(directory, target, omitted_pattern):
@@ -30,6 +33,30 @@ def test_metrics_and_a_new_coordinator_address_cover_remote_replicas(create_netw
     assert list(result.config_failures) == ["site-01-r3"]
     config = list_nodes(network.directory / "site-01")[1].config
     assert config.coordinators == {"coordinator-r1": "127.0.0.2:1"}
+
+
+@pytest.mark.parametrize("group", ["site-01", "coordinator"])
+def test_replaced_replica_starts_from_the_printed_files_alone(create_network, tmp_path, group):
+    network = create_network(site_count=1, hosts=["127.0.0.1", "127.0.0.2", "127.0.0.3"])
+    name, directory, machine = f"{group}-r3", network.directory / group, tmp_path / "machine"
+    network.stop_node(name)
+    address = f"127.0.0.3:{allocate_ports(1)[0]}"
+    output = run_command("cluster", "replace", directory, "--node", name, "--address", address)
+    for line in output.stdout.partition(f"start {name} there:\n")[2].splitlines():
+        source = Path(line.strip())
+        target = machine / source.relative_to(directory)
+        target.parent.mkdir(exist_ok=True)
+        if source.is_dir():
+            copy_group(source, target, "*.log")
+        else:
+            shutil.copy(source, target)
+    assert not list(machine.glob("admin.*")) and not (machine / "authority.key").exists()
+    try:
+        run_command("cluster", "up", machine, "--node", name)
+        wait_until(lambda: get_cluster_status(directory)[2].is_trusted)
+    finally:
+        stop_cluster(machine)
+        remove_witnesses(machine)
 
 
 def test_operator_needs_no_replica_directory(create_network, tmp_path):

@@ -89,6 +89,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             parse_address(address)
         check_proxy(self.proxy)
 
+    def list_credential_files(self) -> list[Path]:
+        """Return the files that the replica needs to start, other than its `node.toml`."""
+        values = (getattr(self, name) for name in self.__struct_fields__ if name.endswith("_file"))
+        return list(dict.fromkeys(filter(None, values)))
+
     def format_api_origin(self) -> str:
         """Return the origin as a browser writes it: in lower case, without a default port."""
         scheme, default_port = ("https", 443) if self.api_certificate_file else ("http", 80)

@@ -174,7 +174,13 @@ def replace_replica(
     print("Changed these files; copy them to the machines that use them:")
     print(*(f"  {path}" for path in result.changed_files), sep="\n")
     if result.node is not None:
-        print(f"Copy {result.node.config_path.parent} to its new machine, and start it there.")
+        replica_directory, paths = (
+            result.node.config_path.parent,
+            result.node.config.list_credential_files(),
+        )
+        shared_paths = [path for path in paths if not path.is_relative_to(replica_directory)]
+        print(f"Copy these to the new machine, in the same layout, and start {node} there:")
+        print(*(f"  {path}" for path in (replica_directory, *shared_paths)), sep="\n")
 
 
 @app.command("reset-token")
