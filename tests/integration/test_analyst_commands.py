@@ -45,10 +45,11 @@ def test_histogram_table_and_csv(network):
     arguments = ["histogram", "patients", "--by", "sex", "--by", "age=0,65,121", "--rho", "0.01"]
     result = json.loads(run_command(*arguments, "--json").stdout)["statistics"][0]
     rows = list(csv.DictReader(run_command(*arguments, "--csv").stdout.splitlines()))
-    assert (rows[1]["age"], rows[1]["sex"]) == ("[0, 65)", "male")
+    assert list(rows[1].items())[2:4] == [("sex", "female"), ("age", "[65, 121)")]
+    rows.sort(key=lambda row: row["age"])  # The document has `age` first.
     assert [int(row["site-02"]) for row in rows] == result["sites"]["site-02"]["values"]
-    line = run_command(*arguments).stdout.splitlines()[4]
-    assert line.split()[2:4] == ["male", f"{result['pooled'][1]['estimate']:,}"]
+    line = run_command(*arguments).stdout.splitlines()[5]
+    assert line.split()[:4] == ["male", "[0,", "65)", f"{result['pooled'][1]['estimate']:,}"]
 
 
 @pytest.mark.parametrize("kind", ["mean", "variance"])

@@ -30,6 +30,7 @@ class ResultNames(NamedTuple):
     where: str | None  # None if the definition's own filter is readable.
     legend: list[str]  # The definition of each generated name.
     code_axis_indexes: list[int]  # Of the axes whose labels are codes.
+    axis_order: list[int] | None = None  # The axes' indexes in the order of the request's `by`.
 
 
 class _AxisOutline(msgspec.Struct):
@@ -101,9 +102,9 @@ def _get_requested_names(
     case_names = [f"{CASES_AXIS_NAME}_{rank + 1}" if rank else CASES_AXIS_NAME for rank in ranks]
     column = outline.column and _select_name(outline.column, fields)
     where = fields.get("where") if outline.events else None
-    return ResultNames(
-        axes, _list_axis_names(axes, case_names), column, where, [], outline.list_code_axes()
-    )
+    axis_names = _list_axis_names(axes, case_names)
+    axis_order = sorted(range(len(axes)), key=requested.axis_indexes.__getitem__)
+    return ResultNames(axes, axis_names, column, where, [], outline.list_code_axes(), axis_order)
 
 
 def _select_name(canonical_name: str, fields: dict[str, Any]) -> str:

@@ -254,6 +254,7 @@ def _get_label_columns(result: Result, table: Table) -> dict[_LabelKey, Sequence
         _LabelKey(axis.column is None, axis.column or name.rstrip("_"))
         for axis, name in zip(result.axes, result.axis_names, strict=True)
     ]
+    keys = [keys[index] for index in result.axis_order]
     keys += [_LabelKey(True, column.name) for column in table.labels[len(keys) :]]
     return {key: column.values for key, column in zip(keys, table.labels, strict=True)}
 

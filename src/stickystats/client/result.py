@@ -1,6 +1,7 @@
 """One released statistic: its values, and the tables that follow from them at no cost."""
 
 import itertools
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cached_property
@@ -59,7 +60,8 @@ class Result:
 
     With pooled output, `sites` is empty. `legend` defines the names that were generated for
     defined values, if the release was read without its request. `code_names` has the vocabulary's
-    names, by axis and code. `missing_sites` is as in `Release`.
+    names, by axis and code. `missing_sites` is as in `Release`. `axis_order` has the indexes of
+    `axes` in the request's order, which tables follow.
     """
 
     def __init__(
@@ -74,6 +76,7 @@ class Result:
         self._names = names
         self._encoded = msgspec.structs.replace(encoded, axes=names.axes)
         self.axes, self.axis_names, self.legend = names.axes, names.axis_names, names.legend
+        self.axis_order = names.axis_order or range(len(names.axes))
         self.code_names: dict[str, dict[Value, str]] = {}
 
     def add_code_names(
@@ -147,6 +150,10 @@ class Result:
             Column(name, axis.display_labels)
             for name, axis in zip(self.axis_names, self.axes, strict=True)
         ]
+        if list(self.axis_order) != sorted(self.axis_order):
+            indexes = self._list_cell_indexes()
+            axes = [axes[index] for index in self.axis_order]
+            values = [Column(name, [items[index] for index in indexes]) for name, items in values]
         is_additive = self.kind in ("count", "histogram")
         labels, subset = expand_labels(axes), self._describe_subset({})
         table = Table(self.title, labels, values, is_additive=is_additive, subset=subset)
@@ -154,7 +161,10 @@ class Result:
 
     def to_site_table(self) -> Table:
         """Return one row per cell and site, each with the interval for that site's noise."""
-        grouping: Grouping = {"by": self.axis_names, "per_site": True}
+        grouping: Grouping = {
+            "by": [self.axis_names[index] for index in self.axis_order],
+            "per_site": True,
+        }
         if self.kind in ("mean", "variance"):
             return self._derive_table(self._analysis.get_moments, grouping, self.kind, False)
         return self.get_totals(**grouping)
@@ -344,6 +354,15 @@ class Result:
         if grouping.get("per_site"):
             return replace(table, pooled=derive(*arguments, {**grouping, "per_site": False}))
         return table
+
+    def _list_cell_indexes(self) -> list[int]:
+        """Return the indexes in `pooled`, row-major over the axes in the request's order."""
+        sizes, indexes = [len(axis.labels) for axis in self.axes], [0]
+        for axis_index in self.axis_order:
+            stride = math.prod(sizes[axis_index + 1 :])
+            offsets = range(0, stride * sizes[axis_index], stride)
+            indexes = [index + offset for index in indexes for offset in offsets]
+        return indexes
 
     def _check_site_values(self) -> None:
         if not self._encoded_with_sites.sites:
