@@ -47,6 +47,11 @@ PATIENT = {
         ("baseline", Decimal("8.12")),
         ("year(entry.start) - birth_year", 51),
         ("count(conditions[diabetes] c WHERE c.start BETWEEN entry.start - 365 AND entry.end)", 1),
+        ("round(baseline / 7, 1)", Decimal("1.2")),
+        ("round(count(labs) / 32, 2)", Decimal("0.12")),
+        ("round(-1.5 * count(eras(drugs[metformin], 10)), 0)", -2),
+        ("round(0.135, 2) + count(labs)", Decimal("4.14")),
+        ("round(baseline / 0, 2)", None),
         # Order.
         ("entry.code", "11"),
         ("last(drugs d WHERE d.start = entry.start).code", "12"),

@@ -166,6 +166,8 @@ def _apply_operation(node, *values):
                 for value, operand in zip(values, node.operands, strict=True)
             )
             return round(dividend / divisor * 10**ops.QUOTIENT_SCALE) if divisor else None
+        case ops.Round(scale):
+            return round(Fraction(values[0], 10 ** (node.operands[0].type.scale - scale)))
         case ops.Year():
             return (date(1970, 1, 1) + timedelta(values[0])).year
         case ops.Equal():

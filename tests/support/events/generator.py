@@ -130,6 +130,7 @@ class ExpressionGenerator:
     def __init__(self, seed, style_seed=0):
         self.random = random.Random(seed)
         self.style = random.Random(style_seed)
+        self._rounding = random.Random(f"round {seed}")  # It leaves the other choices unchanged.
         self.definitions = {}
         self.code_sets = {}
 
@@ -235,7 +236,11 @@ class ExpressionGenerator:
                 lambda scope: select({x.evaluate(scope) for x in operands} - {None}, default=None),
             )
         functions = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": _divide_numbers}
-        return _apply_strictly(f"({texts[0]} {symbol} {texts[1]})", functions[symbol], *operands)
+        result = _apply_strictly(f"({texts[0]} {symbol} {texts[1]})", functions[symbol], *operands)
+        if symbol == "/" and (places := self._rounding.randrange(8)) < 4:
+            text = f"round({result.text}, {places})"
+            result = _apply_strictly(text, lambda number: round(Fraction(number), places), result)
+        return result
 
     def _generate_aggregate(self, kind, depth, alias):
         events = self._generate_window(depth, alias)

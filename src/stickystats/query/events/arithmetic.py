@@ -129,5 +129,17 @@ def build_quotient(graph: Graph, left: Node, right: Node) -> Node:
     return build_combination(graph, Combination({}, round(units), ops.QUOTIENT_SCALE))
 
 
+def build_rounded(graph: Graph, number: Node, places: Node) -> Node:
+    match places.operation:
+        case ops.Scalar("number", int(scale), 0) if scale >= 0:
+            if require_type(number, *NUMBER_TYPES).scale <= scale:
+                return number
+            if (value := expand_node(number)).coefficients:
+                return graph.add_node(ops.Round(scale), number)
+            units = round(Fraction(value.constant, 10 ** (value.scale - scale)))
+            return build_combination(graph, Combination({}, units, scale))
+    raise InvalidRequest("places must be a constant integer of at least 0, as in round(x, 2)")
+
+
 def _get_max_scale(nodes: Iterable[Node]) -> int:
     return max([node.value_type.scale for node in nodes], default=0)

@@ -24,7 +24,12 @@ from stickystats.query.errors import (
     suggest_name,
 )
 from stickystats.query.events import operations as ops
-from stickystats.query.events.arithmetic import build_product, build_quotient, build_sum
+from stickystats.query.events.arithmetic import (
+    build_product,
+    build_quotient,
+    build_rounded,
+    build_sum,
+)
 from stickystats.query.events.code_sets import CodeSetResolver, SetRequest
 from stickystats.query.events.comparisons import ComparisonBuilder
 from stickystats.query.events.graph import Graph
@@ -51,6 +56,7 @@ _PARAMETERS = {
     "eras": ("events", "gap_days"),
     "if": ("condition", "a", "b"),
     "year": ("date",),
+    "round": ("number", "places"),
     "has_code": ("alias.column", "code_set or 'PATTERN'", "..."),
 }
 
@@ -267,6 +273,9 @@ class Compiler:
                 condition = self._compile_node(first, terms.convert_to_logical)
                 branches = self._compile_nodes(arguments[1:], _keep_term)
                 return terms.build_conditional(condition, *branches)
+            case "round":
+                number, places = self._compile_nodes(arguments, terms.convert_to_node)
+                return build_rounded(self.graph, number, places)
             case "year":
                 return add_node(ops.Year(), self._compile_node(first, terms.convert_to_ordered))
         return self._build_code_test(

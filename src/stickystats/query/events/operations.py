@@ -172,6 +172,12 @@ class Quotient(_Operation, frozen=True, tag="quotient"):
     operand_counts = _TWO
 
 
+class Round(_Operation, frozen=True, tag="round"):
+    """(number): rounded half to even at `scale`, which is less than the number's."""
+
+    scale: Scale
+
+
 class Least(_Commutative, frozen=True, tag="least"):
     """(value, ...): the smallest non-null operand, if any."""
 
@@ -251,5 +257,5 @@ EventsOperation = Table | Filter | Window | SetDates | Union | First | Last | Er
 ConditionOperation = InRanges | InValues | HasCode | And | Or
 ValueOperation = (
     Scalar | PatientColumn | Field | Count | Aggregate | Linear | Product | Quotient
-) | (Least | Greatest | If | Year | Equal)
+) | (Round | Least | Greatest | If | Year | Equal)
 Operation = EventsOperation | ConditionOperation | ValueOperation | Bound | CodeSet

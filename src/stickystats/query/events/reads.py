@@ -64,7 +64,7 @@ def find_form_reads(graph: bytes, schema: Schema) -> Reads:
                 continue
             case ops.Least() | ops.Greatest() | ops.If() | ops.Equal() | ops.And() | ops.Or():
                 continue
-            case ops.InRanges() | ops.InValues() | ops.HasCode() | ops.CodeSet():
+            case ops.Round() | ops.InRanges() | ops.InValues() | ops.HasCode() | ops.CodeSet():
                 continue
             case _:
                 assert_never(operation)

@@ -191,6 +191,8 @@ class _Renderer:
                 symbol = " * " if isinstance(operation, ops.Product) else " / "
                 factors = [self.render_node(operand, _PRIMARY) for operand in operands]
                 return symbol.join(factors), _PRODUCT
+            case ops.Round(scale):
+                return _format_call(operation, [self.render_node(operands[0]), str(scale)])
             case ops.If():
                 branches = [*map(self.render_value, operands[1:]), "NULL"]
                 return _format_call(operation, [self.render_node(operands[0]), *branches[:2]])

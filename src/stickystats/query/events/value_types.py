@@ -6,6 +6,7 @@ bounds, so a later version may tighten those and accept more requests.
 
 from collections.abc import Sequence
 from datetime import date, timedelta
+from fractions import Fraction
 
 from msgspec.structs import replace
 
@@ -48,6 +49,8 @@ def infer_value_type(
             return _infer_product(*[require_type(node, *NUMBER_TYPES) for node in operands])
         case ops.Quotient():
             return _infer_quotient(*[require_type(node, *NUMBER_TYPES) for node in operands])
+        case ops.Round(scale):
+            return _infer_rounded(require_type(operands[0], *NUMBER_TYPES), scale)
         case ops.Least() | ops.Greatest():
             return _infer_extreme(operation, operands)
         case ops.If():
@@ -219,6 +222,14 @@ def _infer_quotient(dividend: Column, divisor: Column) -> Column:
     magnitude = numerator // denominator + 1
     is_signed = min(dividend.minimum, divisor.minimum) < 0
     return _build_number_type(-magnitude * is_signed, magnitude, ops.QUOTIENT_SCALE, nullable=True)
+
+
+def _infer_rounded(number: Column, scale: int) -> Column:
+    if scale >= number.scale:
+        raise InvalidRequest(f"cannot round {number.scale} decimal places to {scale}")
+    divisor = 10 ** (number.scale - scale)
+    low, high = (round(Fraction(units, divisor)) for units in (number.minimum, number.maximum))
+    return _build_number_type(low, high, scale, number.nullable)
 
 
 def _infer_extreme(operation: ops.Least | ops.Greatest, operands: Sequence[Node]) -> Column:

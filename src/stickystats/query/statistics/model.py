@@ -251,9 +251,13 @@ def _check_measure(measure: Measure, max_width: int) -> None:
         lower, upper = format_clamp(measure)
         if measure.lower >= measure.upper:
             raise InvalidRequest(f"lower ({lower}) must be less than upper ({upper})")
+        is_roundable = measure.scale and is_derived_column(measure.column)
+        advice = (
+            ", or define the value as round(x, places) with fewer places" if is_roundable else ""
+        )
         raise InvalidRequest(
             f"the clamp [{lower}, {upper}] is too wide; narrow it so that upper - lower is at "
-            f"most {format_units(max_width, measure.type, measure.scale)}"
+            f"most {format_units(max_width, measure.type, measure.scale)}{advice}"
         )
 
 

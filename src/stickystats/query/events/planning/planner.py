@@ -424,6 +424,11 @@ class Planner:
                 factors = (10 ** (ops.QUOTIENT_SCALE + divisor.scale), 10**dividend.scale)
                 extent = (node.value_type.minimum, node.value_type.maximum, True)
                 return builder.add_vector("divide_values", extent, *values, parameters=factors)
+            case ops.Round(scale):
+                factors = (1, 10 ** (node.operands[0].value_type.scale - scale))
+                extent = (node.value_type.minimum, node.value_type.maximum, values[0].nullable)
+                values = [values[0], builder.fill_constant(values[0].domain, 1)]
+                return builder.add_vector("divide_values", extent, *values, parameters=factors)
             case ops.Least():
                 return reduce(partial(builder.select_extreme, MINIMUM), values)
             case ops.Greatest():
