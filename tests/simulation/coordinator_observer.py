@@ -92,6 +92,8 @@ class CoordinatorObserver:
         else:
             self._inspect_leader_entry(entry, state)
         for name in self._closed_datasets:
+            if state.datasets[name].is_open:
+                self._check_members_have_reported(name, state)
             if state.datasets[name].staged_key is None:
                 epochs = self._get_lost_time_epochs(name, state)
                 coordinator_rollback.apply_copies(
@@ -113,6 +115,11 @@ class CoordinatorObserver:
                 charges.check_coordinator_ledger(model, state)
             if model.on_entry:
                 model.on_entry(entry, state)
+
+    def _check_members_have_reported(self, name, state):
+        members = set(self._archive.get_roster(state.datasets[name].roster_id).site_names)
+        absent = members - (set(state.repaired_sites) - set(state.outdated_sites))
+        require(not absent, f"P8: {name} opened before the reports of {sorted(absent)}")
 
     def _get_lost_time_epochs(self, dataset_name, state):
         """`lost_time` checks that each had a cause, when its steward accounts for that time."""

@@ -73,7 +73,7 @@ def abandon_document(self, release_id, document):
 def refuse_before_abort_acknowledgements(self, attempts, event, advance=Driver._advance_batch):
     attempts = [attempt for attempt in attempts if attempt.phase != "closing"]
     advance(self, attempts, event)
-    if event == "refused":
+    if event == "confirmed":
         advance(self, attempts, "aborted")
 
 

@@ -100,7 +100,7 @@ def test_lost_records_keep_their_order_and_all_sites_only_behind_a_closed_gate(
         charges.check_site_is_recorded(model, SITE)
     for copy in reversed(copies):
         coordinator_rollback.record_copy(model, copy, is_closed)
-    coordinator_rollback.apply_copies(model, bool, sites_with_lost_time=set())
+    coordinator_rollback.apply_copies(model, bool, lost_time_epochs={})
     assert get_spending(model) == expected_spending
     assert len(model.get_logged_draws(OTHER_SITE)) == expected_count
 
@@ -115,7 +115,7 @@ def test_lost_record_omits_only_a_site_with_lost_time_that_has_not_reported_it(
     charge_site(model, SITE)
     coordinator_rollback.roll_back_log(model, backup, 0)
     coordinator_rollback.record_copy(model, copy, is_closed=True)
-    coordinator_rollback.apply_copies(model, bool, sites_with_lost_time={name})
+    coordinator_rollback.apply_copies(model, bool, lost_time_epochs={name: 1})
     assert len(model.get_logged_draws(OTHER_SITE)) == expected_count
 
 

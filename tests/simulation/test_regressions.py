@@ -145,7 +145,8 @@ def test_request_whose_attempt_number_a_site_has_closed_is_published_by_a_retry(
 
 def restore_empty_site(coordinator, name):
     """Replace the site `name` by one that was rolled back to its genesis, and restored."""
-    pages = []
+    pages, machine = [], coordinator.sites[name].application.machine
+    machine.state.missing_position = machine.audit.get_position()  # It has stopped serving.
     for query_id, section in enumerate(("open", "view")):
         query = messages.HistoryQuery(query_id, section, 0)
         coordinator.sites[name].application.query_history(query, pages.append)
