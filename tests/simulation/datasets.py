@@ -10,7 +10,7 @@ from tests.simulation.fixtures import (
     DATASET,
     PROBE_QUERIES,
 )
-from tests.simulation.model import answers, charges, outcomes
+from tests.simulation.model import answers, charges, limits, outcomes
 from tests.simulation.scheduler import require, wait_until
 from tests.simulation.standing_approvals import check_pooled_repeats
 from tests.simulation.stewards import Steward
@@ -99,8 +99,10 @@ class DatasetRun:
                 world.counters["probe had a competitor"] += 1
                 remaining = self.model.sites[name].total.latest - cost
                 fitting_count = min(fitting_count, remaining // world.count_cost)
+        published_count = len(queries) - len(refusals)
+        is_cheated = any(limits.has_unrecorded_charges(self.model, name) for name in self.members)
         require(
-            len(refusals) == len(queries) - fitting_count,
+            published_count == fitting_count or (published_count < fitting_count and is_cheated),
             f"P4: {fitting_count} of {len(queries)} requests fit, but these failed: {refusals}",
         )
 

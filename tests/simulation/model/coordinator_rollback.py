@@ -38,11 +38,6 @@ def may_be_lost(model, submission):
     return submission.rollback_count != len(model.rollbacks)
 
 
-def is_reopened(model, attempt):
-    """Return whether the sites can have closed `attempt` for an entry that is now lost."""
-    return any(attempt.started_ms <= rollback.rollback_ms for rollback in model.rollbacks)
-
-
 def list_known_values(model, site, setting, start_ms):
     """Return the values of `setting` that `site` or the coordinator has had since `start_ms`.
 

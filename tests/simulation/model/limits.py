@@ -27,6 +27,12 @@ def list_cheated_draws(model, name):
     return set().union(*(attempt.get_draws(name) for attempt in attempts))
 
 
+def has_unrecorded_charges(model, name):
+    """The site can then refuse a request that only another one's reservation keeps from fitting."""
+    unrecorded_draws = model.sites[name].charged_draws - model.get_logged_draws(name)
+    return not unrecorded_draws.isdisjoint(list_cheated_draws(model, name))
+
+
 def is_withheld(model, release_id):
     """Such a release can stay without a document, as can one whose only reporter cheats."""
     return any(

@@ -1,6 +1,6 @@
 """P6 and P7: a request ends without a document only for a cause, and for free unless decided."""
 
-from tests.simulation.model import coordinator_rollback, limits
+from tests.simulation.model import limits
 from tests.simulation.scheduler import require
 
 
@@ -33,10 +33,8 @@ def check_withdrawal(model, request, refusal):
 
 
 def _may_have_lost_vote(model, attempt):
-    return (
-        attempt.conflict_sites
-        or coordinator_rollback.is_reopened(model, attempt)
-        or any(limits.has_outdated_ledger(model, name, attempt) for name in attempt.no_sites)
+    return attempt.conflict_sites or any(
+        limits.has_outdated_ledger(model, name, attempt) for name in attempt.no_sites
     )
 
 

@@ -77,7 +77,8 @@ class _Causes:
         totals = self._list_values(site, site.total)
         spent_draws = model.get_logged_draws(name) | site.charge_times_ms.keys()
         spent_draws |= coordinator_rollback.list_lost_draws(model, name)
-        if len(totals) > 1:  # With an outdated total, admission does not wait for reservations.
+        # With an outdated total or account, admission does not wait for reservations.
+        if len(totals) > 1 or limits.has_unrecorded_charges(model, name):
             spent_draws |= site.requested_draws
         return any(
             model.get_cost(spent_draws | {get_draw(snapshot, x.definition) for x in self._queries})
