@@ -198,4 +198,5 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [signature-review.md](signature-review.md) | Review of the native Ed25519 verification |
 | [simulator.md](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [simulator-double-rollbacks.md](simulator-double-rollbacks.md) | Two rollbacks in one simulator run |
+| [simulator-model.md](simulator-model.md) | The model rewritten for final decisions: its exemptions, its findings, and the last failing seeds of 0.8.0 |
 | [stricter-checks.md](stricter-checks.md) | Checks that excused a broken promise |

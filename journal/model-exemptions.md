@@ -1,6 +1,6 @@
 # Three exemptions of the simulator's model
 
-The model gained these after failing seeds. Each is now removed, or documented with an argument that no second reader has confirmed yet.
+The model of 0.8.0 gained these after failing seeds. [Its successor](simulator-model.md) has one payer per draw, and keeps only the late report of drift.
 
 ## Who pays when the first decided attempt ends (seed 3010426)
 
