@@ -243,7 +243,7 @@ class CoordinatorObserver:
             require(release_id not in model.log.releases, "P2: a saved release lost its document")
         if isinstance(release, RefusedRelease) and release.refusal.is_charged:
             model = self._models[release.dataset]
-            outcomes.check_document_is_impossible(model, release_id)
+            outcomes.check_abandoned_document(model, release_id)
             model.refusal_times_ms[release_id] = model.now_ms
 
     def inspect_message(self, site, message):

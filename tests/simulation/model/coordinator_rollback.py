@@ -102,7 +102,7 @@ def apply_copies(model, find_network, lost_time_epochs):
         epoch = copy.decision.epoch
         sites = {name for name, lost_epoch in lost_time_epochs.items() if lost_epoch > epoch}
         is_accounted = limits.is_accounted_by_steward(attempt, copy.snapshots, sites)
-        is_late = epoch < model.log.open_epoch  # The gate has been open since.
+        is_late = epoch < model.log.open_epoch  # It was first reported after the gate had opened.
         if is_accounted or is_late or not copy.decision.decision_number:
             _charge_reporters(model, copy)
         elif find_network(copy.network_snapshot_id):

@@ -8,7 +8,9 @@ def check_withdrawal(model, request, refusal):
     """The log has given up the attempt of `request`. `refusal` is `None` if the request stays."""
     log, number, code = model.log, request.attempt, refusal and refusal.code
     require(number not in log.decisions, f"P2: the decided attempt {number} was refused: {code}")
-    require(not (refusal and refusal.is_charged), f"P4: the undecided attempt {number} has a cost")
+    if refusal and refusal.is_charged:  # Only the sites that report a lost decision have paid.
+        is_reported = request.release_id in log.recovered_ids
+        require(is_reported, f"P4: the undecided attempt {number} has a cost")
     log.withdrawn_numbers.add(number)
     attempt = model.attempts.get(number)
     if code == "roster_changed":
@@ -70,6 +72,12 @@ def check_charged_refusal(model, submission):
     )
     require(is_decided, "P4: a request that was never decided is reported as charged")
     model.counters[f"charged refusal: {submission.refusal.code}"] += 1
+
+
+def check_abandoned_document(model, release_id):
+    is_decided = any(attempt.release_id == release_id for attempt in model.log.decisions.values())
+    if is_decided or release_id not in model.log.recovered_ids:
+        check_document_is_impossible(model, release_id)
 
 
 def check_document_is_impossible(model, release_id):
