@@ -32,7 +32,7 @@ def apply_decision(model, attempt):
     """The first decision that needs a draw at a site names its payer."""
     payer = attempt.call.analyst
     earlier_spending, quota = model.get_spending(payer), model.quotas.get(payer)
-    model.log.decisions[attempt.number] = attempt
+    model.log.decisions[attempt.number], attempt.applied_ms = attempt, model.now_ms
     for name in attempt.snapshots:
         for draw in attempt.get_draws(name):
             model.counters["draw shared"] += (name, draw) in model.log.payers
@@ -129,7 +129,8 @@ def record_restore(model, name):
         return  # It ends an earlier restore, so the site must stop again if it lacks anything.
     site.restored_ms, site.last_void_vote_ms = model.now_ms, site.rollback_ms
     for attempt in model.log.decisions.values():
-        if name in attempt.snapshots and attempt.decided_ms < site.rollback_ms:
+        is_listed = attempt.applied_ms < site.restore_started_ms
+        if name in attempt.snapshots and attempt.decided_ms < site.rollback_ms and is_listed:
             is_charged = attempt.get_draws(name) <= site.charged_draws
             require(is_charged, f"P4: the restore of {name} omitted the decided {attempt.number}")
 

@@ -34,6 +34,7 @@ class Attempt:
     yes_times_ms: dict = field(default_factory=dict)  # By site: of its latest yes vote.
     no_sites: set = field(default_factory=set)
     decided_ms: float = inf  # The latest time at which a log decided it.
+    applied_ms: float = inf  # The latest time at which a log decided or recovered it.
     sort_keys: set = field(default_factory=set)  # Of each such decision's record.
     commit_times_ms: dict = field(default_factory=dict)  # By site: of its first sealed reply.
     forging_sites: set = field(default_factory=set)  # They have altered its record in a report.
