@@ -22,7 +22,8 @@ causes of a refusal, schema versions, lost time and the recovery of cancellation
 | Documents | Lost ones are recovered | Every decision gets one, once its sites are connected |
 
 The model follows the product in three places after a coordinator's rollback. It takes from the log which records were reported before the gate opened, whether their
-network snapshot is known, and which sites report lost time. It requires a cause for each, and computes the charges and payers itself.
+network snapshot is known, and which sites report lost time. The product's author added the comparison of a record's epoch with
+those, which the model's author then checked against the design. The model requires a cause for each, and computes the charges and payers itself.
 
 ## Exemptions
 
@@ -45,16 +46,22 @@ The model started with those that the design or the manual states, and gained on
 
 ## What it found
 
+Each of these is fixed.
+
 | Finding | How |
 |---|---|
 | A deposed leader aborts a decided attempt, with no rollback. A drop lets the floor pass an attempt that the dropped site has yet to commit. The others then answer the old leader's prepare with "closed", and it aborts without its log. | 3 of 6,000 seeds sent that abort, each too late to matter. A preset aimed at the case reached none, so `test_deposed_leader_does_not_abort_an_unpublished_release` constructs it. |
 | A restore skips a decision: an undetected rollback had let the site's catalogue cursor pass it. | 1 of 5,500 seeds |
-| A restore that spans a coordinator's rollback reads the open decisions of one history and the catalogue of another. | 1 of 6,000 seeds |
+| A restore that spans a coordinator's rollback reads the open decisions of one history and the catalogue of another. | 2 of 12,000 seeds |
 | After an abandoned document and a change of `max_colluding`, the advised repeat gets `idempotency_conflict`. | 1 of 6,000 seeds |
 | Each copy of an acknowledgement with an outcome makes a log entry. | A ported test |
 
 The model's own errors were more frequent. It took `Aborted` to mean that the site had not committed, checked a restored backup's last entries against the sites'
-present state, expected documents only after the gate had opened, and took a replayed `Resume` for the end of a later restore.
+present state, expected documents only after the gate had opened, took a replayed `Resume` for the end of a later restore, and expected of a restore a decision that
+was recovered while it ran.
+
+About 29,000 seeds ran in all, on successive builds, and every failure was traced or matched to a traced one. Two halted the coordinator after an override, on a build
+without history ids, and were not traced further. The last 1,870, all with a rollback of the coordinator, ran after the fixes above. Their 25 failures were errors of the model, and pass now.
 
 ## Injected bugs show what the faults miss
 
