@@ -10,10 +10,14 @@ import tomllib
 from stickystats.cluster.monitoring.status import list_nodes
 from stickystats.cluster.provisioning.ports import allocate_ports
 from stickystats.protocol.keys import decode_site_keys
+from tests.recovery.test_disk_from_before_restore import (
+    list_stopped_names,
+    wait_for_trusted_replicas,
+)
 from tests.support import ages
 from tests.support.guides import Guide
 from tests.support.network import run_command, wait_until
-from tests.support.recovery import run_load, start_ages_network, wait_until_stopped
+from tests.support.recovery import run_load, save_group, start_ages_network, wait_until_stopped
 
 PAGES = ("runbook.md", "recovery.md", "certificates.md")
 PASSPHRASE = "correct horse battery staple"
@@ -112,6 +116,7 @@ def check_coordinator_backup(runbook, network):
     statistic = ages.create_new_count()
     document = network.request_release([statistic]).body
     budgets = ages.get_settled_budgets(network)
+    disks = save_group(network, "coordinator")
     assert "every token is suspended" in runbook.restore_backup("coordinator", "coordinator.backup")
     wait_until(lambda: "only" not in runbook.run("Reconcile the ledgers", block=0, check=False))
     runbook.run("Reconcile the ledgers", block=1)
@@ -119,6 +124,14 @@ def check_coordinator_backup(runbook, network):
     assert "lacks charges" not in runbook.run("Check health")
     assert network.request_release([statistic]).body == document
     assert ages.get_settled_budgets(network) == budgets
+
+    name = network.get_followers("coordinator")[0]
+    network.restore_disk(name, disks[name])
+    network.start_node(name)
+    wait_until(lambda: list_stopped_names(network) == [name])
+    output = runbook.run("Resolve two histories", REPLICA=name, input_text="y\n")
+    assert "have different histories" in output
+    wait_for_trusted_replicas(network)
 
 
 def check_site_backup(runbook, network):

@@ -35,7 +35,7 @@ def extract_blocks(markdown):
     return blocks
 
 
-def run_script(script, directory, check=True, **variables):
+def run_script(script, directory, check=True, input_text="", **variables):
     """Return stdout and stderr."""
     prelude = 'stickystats() { "$GUIDE_PYTHON" -m stickystats "$@"; }\n'
     result = subprocess.run(
@@ -46,7 +46,7 @@ def run_script(script, directory, check=True, **variables):
             "GUIDE_PYTHON": sys.executable,
             **{name: str(value) for name, value in variables.items()},
         },
-        stdin=subprocess.DEVNULL,
+        input=input_text,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,

@@ -48,6 +48,7 @@ _OLD_ROWS_NAMES = {ROWS_NAME, *_UNVERIFIED_ROWS_NAMES}
 _WORK_DIRECTORY_NAME = "migration"
 _SIZE_RATIO = 1.25  # An estimate of the new file's size over the old one's.
 _REPEAT_SIZE_RATIO = 1.02  # The layout is random, so two builds differ in size.
+_REPEAT_EXTRA_BYTES = 64 << 10  # They do so by whole pages, which a small store's ratio misses.
 _OPTIONS = LoadOptions()
 _TABLE_TYPES: dict[int, Callable[[Content, Manifest], Table]] = {
     2: Format2Table,
@@ -150,7 +151,7 @@ class _Migration:
                 size_bytes = write_layout(layout, output)
                 if size_bytes <= self.size_bytes:
                     break
-                self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes)
+                self.size_bytes = int(_REPEAT_SIZE_RATIO * size_bytes) + _REPEAT_EXTRA_BYTES
                 extend_file(file.fileno(), work_directory, self.size_bytes)
             file.truncate(size_bytes)
         write_manifest(
