@@ -6,6 +6,7 @@ Each size is a network under DIR, which later runs reuse. See benchmarks/README.
 """
 
 import argparse
+import json
 import os
 import pickle
 import shutil
@@ -16,7 +17,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -229,32 +230,68 @@ def _run_catch_up(session: Session, options: argparse.Namespace, role: str) -> N
     )
 
 
-def measure_repair(session: Session, options: argparse.Namespace) -> None:
-    """Roll the coordinator back over a load, and time its repair and a reconcile of every site."""
+def _roll_back_group(session: Session, options: argparse.Namespace, group: str) -> int:
+    """Restart `group` with its disks from before a load. Return that load's release count."""
     deployment = session.deployment
-    directory = deployment.cluster_directory / "coordinator"
+    directory = deployment.cluster_directory / group
     paths = [node.config.data_directory for node in list_nodes(directory)]
-    session.run_poisson_load("warmup", options.rate, 2)  # The fill logs no site's position.
+    session.run_poisson_load("warmup", options.rate, 2)  # The fill logs no position.
     deployment.run_command("cluster", "down", directory)
     for path in paths:
         shutil.copytree(path, path.with_suffix(".old"))
     deployment.run_command("cluster", "up", directory)
-    load = session.run_poisson_load("lost", options.rate, options.seconds)
+    initial_count = len(session.releases)
+    session.run_poisson_load("lost", options.rate, options.seconds)
     deployment.run_command("cluster", "down", directory)
     for path in paths:
         shutil.rmtree(path)
         path.with_suffix(".old").rename(path)
     remove_witnesses(directory)
     deployment.run_command("cluster", "up", directory)
+    return len(session.releases) - initial_count
+
+
+def measure_restore(session: Session, options: argparse.Namespace) -> None:
+    """Roll a site back over a load, and time `site restore` and the next release."""
+    site = min(session.deployment.get_sites())
+    lost_count = _roll_back_group(session, options, site)
     start_s = time.monotonic()
+    output = session.deployment.run_site_command("restore", site, "--yes")
+    restore_s = time.monotonic() - start_s
+    load = session.run_load("first_after_restore", session.generate_requests(1), [0.0])
+    if f"add {lost_count:,} releases to the audit trail" not in output:
+        session.failures.append(f"the restore of {lost_count} releases printed {output!r}")
+    session.report.add_line(
+        "restore",
+        lost_releases=lost_count,
+        restore_s=restore_s,
+        next_release_s=load.get_last_finish_s(),
+    )
+
+
+def measure_repair(session: Session, options: argparse.Namespace) -> None:
+    """Roll the coordinator back over a load, and time its repair and a reconcile of every site."""
+    lost_count = _roll_back_group(session, options, "coordinator")
+    start_s = time.monotonic()
+    last_path = f"/v1/releases/{json.loads(session.releases[-1].document)['id']}"
     session.run_load("first_after_repair", session.generate_requests(1), [0.0])
-    repair_end_s = time.monotonic()
-    deployment.run_cluster_command("reconcile")
+    closed_s = time.monotonic() - start_s
+    log(f"a new release is answered after {closed_s:.1f} s")
+
+    def has_last_document() -> bool:
+        with suppress(RuntimeError):  # It gets 503 until then.
+            return bool(session.deployment.call_api(last_path))
+        return False
+
+    documents_s = closed_s + wait_until(has_last_document)
+    log(f"the last lost document is readable after {documents_s:.1f} s")
+    session.deployment.run_cluster_command("reconcile")
     session.report.add_line(
         "repair",
-        lost_releases=len(load.requests),
-        closed_s=repair_end_s - start_s,
-        reconcile_s=time.monotonic() - repair_end_s,
+        lost_releases=lost_count,
+        closed_s=closed_s,
+        documents_s=documents_s,
+        reconcile_s=time.monotonic() - start_s - documents_s,
     )
 
 
@@ -282,6 +319,7 @@ PHASES = {
     "latency": measure_latency,
     "tools": measure_tools,
     "catch_up": measure_catch_up,
+    "restore": measure_restore,
     "repair": measure_repair,
 }
 
