@@ -272,10 +272,14 @@ def measure_restore(session: Session, options: argparse.Namespace) -> None:
 def measure_repair(session: Session, options: argparse.Namespace) -> None:
     """Roll the coordinator back over a load, and time its repair and a reconcile of every site."""
     lost_count = _roll_back_group(session, options, "coordinator")
-    start_s = time.monotonic()
     last_path = f"/v1/releases/{json.loads(session.releases[-1].document)['id']}"
-    session.run_load("first_after_repair", session.generate_requests(1), [0.0])
-    closed_s = time.monotonic() - start_s
+    requests = session.generate_requests(1)
+
+    def is_published() -> bool:
+        (outcome,) = session.time_requests("first_after_repair", requests, [0.0]).outcomes
+        return outcome.status == PUBLISHED
+
+    closed_s = wait_until(is_published)
     log(f"a new release is answered after {closed_s:.1f} s")
 
     def has_last_document() -> bool:
@@ -285,13 +289,15 @@ def measure_repair(session: Session, options: argparse.Namespace) -> None:
 
     documents_s = closed_s + wait_until(has_last_document)
     log(f"the last lost document is readable after {documents_s:.1f} s")
+    session.run_load("first_after_repair", requests, [0.0])  # For the checks.
+    start_s = time.monotonic()
     session.deployment.run_cluster_command("reconcile")
     session.report.add_line(
         "repair",
         lost_releases=lost_count,
         closed_s=closed_s,
         documents_s=documents_s,
-        reconcile_s=time.monotonic() - start_s - documents_s,
+        reconcile_s=time.monotonic() - start_s,
     )
 
 
