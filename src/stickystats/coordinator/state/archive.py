@@ -1,6 +1,6 @@
 """The coordinator's unbounded history, as typed views of its replicated records."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -342,13 +342,13 @@ class Archive:
     def read_origin(self, number: int) -> ReleaseOrigin:
         return self.get_origin(number, self.get_catalogue_entry(number), "")
 
-    def read_site_times(self, number: int) -> dict[str, int]:
+    def read_site_times(self, number: int, sites: Iterable[str]) -> dict[str, int]:
         """Return `ReleaseOrigin.time_ms` by site, where it differs from the common one."""
         prefix = _ORIGIN + number.to_bytes(8)
         return {
-            key.removeprefix(prefix).decode(): _decode_origin(record).time_ms
-            for key, record in self._records.scan(prefix)
-            if key != prefix
+            site: _decode_origin(record).time_ms
+            for site in sites
+            if (record := self._records.get(prefix + site.encode()))
         }
 
     def put_origin(self, number: int, origin: ReleaseOrigin, site: str = "") -> None:
@@ -536,6 +536,12 @@ class Archive:
     def put_awaited_document(self, roster_id: bytes, number: int, release_id: bytes) -> None:
         """An empty `release_id` removes catalogue entry `number` from the roster's index."""
         self._records.put(_AWAITED_DOCUMENT + roster_id + number.to_bytes(8), release_id)
+
+    def find_awaited_number(self, roster_id: bytes, start: int) -> int | None:
+        """Return the first number from `start` on. A lookup costs far less than a scan."""
+        if self._records.get(_AWAITED_DOCUMENT + roster_id + start.to_bytes(8)):
+            return start
+        return next((number for number, _ in self.scan_awaited_documents(roster_id, start)), None)
 
     def scan_awaited_documents(self, roster_id: bytes, start: int) -> Iterator[tuple[int, bytes]]:
         """Yield each catalogue number from `start` on, with its release id."""

@@ -48,6 +48,7 @@ class Catalogue:
         """Publish the release of entry `number`, which has no document, as a further entry."""
         archive = self._archive
         entry, origin = archive.get_catalogue_entry(number), archive.read_origin(number)
+        sites = archive.get_network(entry.network_snapshot_id).record.sites
         request = Request(
             *(origin.release_id, entry.dataset, entry.network_snapshot_id, entry.definitions),
             costs={},
@@ -56,7 +57,7 @@ class Catalogue:
             attempt=origin.attempt,
             decision=origin.decision,
             form=RequestForm(archive.get_source(number)),
-            votes=RecordedVotes(b"", origin.time_ms, archive.read_site_times(number)),
+            votes=RecordedVotes(b"", origin.time_ms, archive.read_site_times(number, sites)),
         )
         self.save_release(request, document, (), is_latest=not has_later_release(archive, request))
 

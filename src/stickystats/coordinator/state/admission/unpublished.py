@@ -104,7 +104,7 @@ class UnpublishedReleases:
         )
         self._archive.put_awaited_document(roster_id, release.number, b"")
         if release.number == starts[roster_id]:
-            if first := next(self._archive.scan_awaited_documents(roster_id, release.number), None):
-                starts[roster_id] = first[0]
+            if number := self._archive.find_awaited_number(roster_id, release.number + 1):
+                starts[roster_id] = number
             else:
                 del starts[roster_id]
