@@ -91,6 +91,7 @@ Each file in [bugs/](bugs) describes a bug: who found it, its cause, its fix or 
 | [recovery.md](recovery.md) | Ledger restores, backups, revocation, restarts and metrics |
 | [recovery-check.md](recovery-check.md) | An independent check of epochs, repairs and drops |
 | [recovery-review.md](recovery-review.md) | An independent review of recovery |
+| [recovery-time.md](recovery-time.md) | The time of releases, restores and repairs with final decisions, against 0.8.0 |
 | [repair-speed.md](repair-speed.md) | Overlapping a repair's round trips, and a reconcile without definitions |
 | [repair.md](repair.md) | A repair copies facts, and runs in every epoch |
 | [rollback-limits.md](rollback-limits.md) | Which limits of a rollback are necessary |
