@@ -63,6 +63,9 @@ was recovered while it ran.
 About 29,000 seeds ran in all, on successive builds, and every failure was traced or matched to a traced one. Two halted the coordinator after an override, on a build
 without history ids, and were not traced further. The last 1,870, all with a rollback of the coordinator, ran after the fixes above. Their 25 failures were errors of the model, and pass now.
 
+Of 2,000 further seeds, two failed because a restore need not add what a cheating coordinator had aborted, which the model now allows. Seed 400009 of `mix` shows an open bug.
+The only site that could reveal a rollback was dropped, so the gate opened without an epoch. When it returned, its records were charged to all of their sites, and past a quota.
+
 ## Injected bugs show what the faults miss
 
 The first 2,000 seeds after those corrections passed, which proved little: three injected bugs of the new rules were detected by none of 60 to 120 seeds, and a fourth

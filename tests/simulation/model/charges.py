@@ -131,7 +131,8 @@ def record_restore(model, name):
     for attempt in model.log.decisions.values():
         is_listed = attempt.applied_ms < site.restore_started_ms
         if name in attempt.snapshots and attempt.decided_ms < site.rollback_ms and is_listed:
-            is_charged = attempt.get_draws(name) <= site.charged_draws
+            draws = attempt.get_draws(name) - limits.list_cheated_draws(model, name)
+            is_charged = draws <= site.charged_draws
             require(is_charged, f"P4: the restore of {name} omitted the decided {attempt.number}")
 
 
