@@ -70,7 +70,13 @@ The simulator's model, the real-process tests and the recovery tests were each p
 
 | Finding | Cause | Change |
 |---|---|---|
-| After a rollback of both sides, a site with a total of 8 that had spent 5 had nothing left. | The sweep charged its account for the decisions that the other sites reported, and `site account --spent 5` lowered its total too. I had assumed that charging too much is always safe. | A decision that such a site does not report charges only its reporters. The site's view has the rollback id of its lost time. |
+| After a rollback of both sides, a site with a total of 8 that had spent 5 had nothing left. | The sweep charged its account for the decisions that the other sites reported, and `site account --spent 5` lowered its total too. I had assumed that charging too much is always safe. | A decision that such a site does not report charges only its reporters. The site's view has the epoch of its lost time. |
+| The next epoch charged such a decision everywhere after all, and also one that a dropped site had reported late. | My first fix compared rollback ids, which every epoch changes, and a charge at the reporters left no record. | A decision must be from the epoch in which the dataset last opened, or later. Restoring one backup twice still defeats that for a dropped reporter. |
+| A deposed leader aborted a decided attempt, with no rollback at all. This is a hole in the design itself. | A drop lets the floor pass an attempt that the dropped site has yet to commit. The other sites then refuse its prepare, which the old leader took for a no vote. | A read barrier precedes every abort after a no. It costs a refusal one round trip within the coordinator. |
+| A restore read its open decisions before a coordinator's rollback, and the catalogue after it, and missed one. | | Every page must have the same rollback id. |
+| A site restored at a closed gate lacked its staged decisions; a repair of over a million events never ended; a drop before the sweep selected an older schema. | Staging is a third state, which each reader had to learn. | Each reads or skips the staged records. |
+| One site's time of 2^62 broke the catalogue, and any site could ask for any decision's payer. | One reporter now suffices, where 0.8.0 took the minimum of all. | The leader's clock bounds the time, and only a release's sites get its record. |
+| The simulator no longer detected a gate that opens early. | The rule for late records makes that look correct. | It now checks the reports directly. |
 | A restore omitted a decided release (1 of 5,500 seeds). | The cursor's premise fails if the site lost a vote unnoticed, and the coordinator then recovers that decision from the others. | A site with lost time reads the whole catalogue. |
 | 100 copies of an acknowledgement logged 100 entries. | Each message proposed its outcomes. | They are collected, and proposed once per flush. |
 | A `Publish` of an undecided attempt failed an assertion, on every replica. | No leader proposes one, so I had asserted it. But a state machine must not stop for any entry. | It is logged as an error and ignored. |
@@ -92,4 +98,6 @@ Outside `migrations`, `coordinator` went from 24,677 to 21,900 lines, and `site`
 - A stopped site lists no decisions, so a site's restore does not wait for the coordinator's gate. If both are rolled back, the site can lack a
   decision that the others report. That release must be sent again.
 - Entries are still dispatched in four places, and the recovery state is still separate fields.
+- Each repair run at a closed gate copies every lost decision again, and the collector logs a document as one entry. Both have expected failures.
+- A random driver of 4,500 seeds left four untraced, all with a rollback of both sides: two lost a document, and two got no answer to a history query. That was before the fixes above.
 - A submission's `ValueError` still becomes `invalid_request`.
