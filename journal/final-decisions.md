@@ -100,4 +100,5 @@ Outside `migrations`, `coordinator` went from 24,677 to 21,900 lines, and `site`
 - Entries are still dispatched in four places, and the recovery state is still separate fields.
 - Each repair run at a closed gate copies every lost decision again, and the collector logs a document as one entry. Both have expected failures.
 - A random driver of 4,500 seeds left four untraced, all with a rollback of both sides: two lost a document, and two got no answer to a history query. That was before the fixes above.
+- If a skipped site reveals a rollback after the gate has opened, its records pass as timely, and charge all of their sites. An epoch should record whether the gate was open when it started.
 - A submission's `ValueError` still becomes `invalid_request`.

@@ -1,5 +1,7 @@
 """Bugs that the simulator found, as scenarios that do not depend on a seed's timing."""
 
+import pytest
+
 from stickystats.consensus.messages import Chunk, ChunkRequest, encode_message
 from stickystats.coordinator.state.archive import Saved, Unpublished
 from stickystats.coordinator.state.commands import ProposeRoster
@@ -14,6 +16,7 @@ from stickystats.site.state.commands import (
 from tests.simulation.attempt_calls import Abort, Commit, NotPrepared
 from tests.simulation.direct import COORDINATOR_PEER, HonestCoordinator, HonestSite, create_prepare
 from tests.simulation.fixtures import DATASET, PROBE_QUERIES, create_roster
+from tests.simulation.test_simulation import run_passing_seeds
 from tests.support.raft_cluster import start_group
 
 FIRST, SECOND = PROBE_QUERIES[:2]
@@ -188,3 +191,8 @@ def test_restored_site_votes_again_before_an_open_attempt_is_decided():
     refusal = machine.get_release(release_id).refusal
     assert (refusal.code, refusal.is_charged) == ("site_policy", False)
     assert {site.get_account() for site in coordinator.sites.values()} == {("0", "0")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its epoch starts at an open gate")
+def test_records_of_a_skipped_site_that_returns_charge_only_that_site():
+    run_passing_seeds([400009], "mix")

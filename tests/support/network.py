@@ -32,6 +32,7 @@ from stickystats.cluster.provisioning.layout import get_site_names, init_cluster
 from stickystats.demo import synthetic
 from stickystats.privacy.amounts import parse_cost
 from stickystats.query.schema.model import load_schema
+from stickystats.runtime.disk_reserve import RESERVE_FILE_NAME
 from stickystats.steward import operations as steward
 
 DEFAULT_TIMEOUT_S = 60.0
@@ -185,6 +186,10 @@ class Network:
         self.kill_node(*self.nodes)
         processes.stop_cluster(self.directory)
         processes.remove_witnesses(self.directory)
+        # Over the whole suite, these preallocated files would take 20 GB.
+        directories = [node.config.data_directory for node in self.nodes.values()]
+        for directory in (*directories, *self.directory.parent.glob("disk-*")):
+            (directory / RESERVE_FILE_NAME).unlink(missing_ok=True)
 
     def _send_signal(self, names, signal_number):
         for name in names:
